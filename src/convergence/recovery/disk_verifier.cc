@@ -81,15 +81,17 @@ Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
   if (response.position) context_.active_witnesses[peer] = response.position->get_observation_run();
   TableSpans& peer_losses = context_.peer_losses[peer] = {};
   for (const Loss& loss : response.losses) peer_losses.add_span(loss.table_id, loss.span);
-  context_.witness_epoch = std::max(context_.witness_epoch, response.epoch);
-  if (context_.get_metadata()->get_epoch() < response.epoch) {
-    co_return make_error(ErrorCode::not_ready, "the local metadata is before epoch {}",
-                         response.epoch);
-  }
+  CO_RETURN_IF_ERROR(compare_epoch(response.epoch));
   context_.is_schema_confirmed = true;
   CO_RETURN_IF_ERROR(co_await compare_purge_state(peer, response.purge_state));
   co_await context_.purge.get_clock().measure_first_peer(peer);
   co_return Result<>();
+}
+
+Result<> DiskVerifier::compare_epoch(cluster::Epoch epoch) {
+  context_.witness_epoch = std::max(context_.witness_epoch, epoch);
+  if (context_.get_metadata()->get_epoch() >= epoch) return {};
+  return make_error(ErrorCode::not_ready, "the local metadata is before epoch {}", epoch);
 }
 
 Task<> DiskVerifier::run_verification() {
@@ -292,6 +294,27 @@ Task<Result<>> DiskVerifier::request_relays(NodeId source) {
     }
     CO_RETURN_IF_ERROR(relayed);
   }
+  // Only a range without a continuous witness needs these, so a failure delays no other.
+  for (const auto& [relay, response] : responses) {
+    if (!response || compute_unverified_spans(heard_peers_).is_empty()) continue;
+    if (const Result<> checked = co_await request_relayed_check(source, relay); !checked) {
+      log_debug("node {} cannot relay the check of node {}: {}", relay, source,
+                checked.error().message);
+    }
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> DiskVerifier::request_relayed_check(NodeId source, NodeId relay) {
+  const WitnessReportRequest request{.peer = context_.get_metadata()->get_local_node_id(),
+                                     .source = source};
+  CO_ASSIGN_OR_RETURN(const WitnessReport report,
+                      co_await context_.call_node(relay, request, kFenceTimeout));
+  compare_position(report.last_position, report.epoch, context_.format_node(source));
+  if (context_.has_total_loss()) CO_RETURN_IF_ERROR(co_await commit_losses());
+  CO_RETURN_IF_ERROR(compare_epoch(report.epoch));
+  CO_RETURN_IF_ERROR(co_await compare_purge_state(source, report.purge_state));
+  relayed_checks_.emplace(source, relay);
   co_return Result<>();
 }
 
@@ -350,7 +373,13 @@ bool DiskVerifier::is_rollback_harmless() const {
 
 bool DiskVerifier::is_span_verified(const ReplicatedSpan& part,
                                     const std::set<NodeId>& witnesses) const {
-  const auto is_heard = [&](NodeId peer) { return witnesses.contains(peer); };
+  const auto is_heard = [&](NodeId peer) {
+    const auto has_relayed = [&](NodeId relay) {
+      return relayed_checks_.contains({peer, relay}) && witnesses.contains(relay) &&
+             std::ranges::count(part.gaining_replicas, relay) == 0;
+    };
+    return witnesses.contains(peer) || std::ranges::any_of(part.other_replicas, has_relayed);
+  };
   if (part.other_replicas.empty()) return true;
   if (std::ranges::none_of(part.other_replicas, is_heard)) return false;
   // Before the handover, every write has a quorum of the current replicas.
@@ -476,6 +505,20 @@ void DiskVerifier::retain_witnessed_boots(const Uuid& host_id, uint64_t last_boo
   state.boots_by_witness[host_id] = {last_boot_id, state.boots.back().boot_id};
 }
 
+void DiskVerifier::compare_position(const std::optional<DiskPosition>& witnessed,
+                                    cluster::Epoch epoch, std::string_view witness_name) {
+  if (!witnessed) return;
+  if (!context_.state.includes_position(*witnessed)) {
+    context_.witness_epoch = std::max(context_.witness_epoch, epoch);
+    context_.state.mark_boot_recovered(witnessed->boot_id);
+    if (!context_.has_total_loss()) {
+      context_.add_total_loss(false,
+                              fmt::format("{} has seen a later state of its disk", witness_name));
+    }
+  }
+  if (context_.has_total_loss()) context_.state.cover_earlier_boots(*witnessed);
+}
+
 // The witness forgets its evidence once it has the response, so the loss is saved first.
 // Without a loss the save may fail: peers may need a pull from this disk, which must be checked for
 // that even if it is full. If no later save succeeds, the next start counts as a rollback.
@@ -483,15 +526,7 @@ Task<Result<DiskPosition>> DiskVerifier::handle_observation(rpc::Endpoint source
                                                             ObservationRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));
   const std::optional<DiskPosition>& witnessed = request.last_position;
-  if (witnessed && !context_.state.includes_position(*witnessed)) {
-    context_.witness_epoch = std::max(context_.witness_epoch, request.epoch);
-    context_.state.mark_boot_recovered(witnessed->boot_id);
-    if (!context_.has_total_loss()) {
-      context_.add_total_loss(false, fmt::format("{} has seen a later state of its disk",
-                                                 format_socket_address(source.address)));
-    }
-  }
-  if (witnessed && context_.has_total_loss()) context_.state.cover_earlier_boots(*witnessed);
+  compare_position(witnessed, request.epoch, format_socket_address(source.address));
   if (!witnessed || witnessed->boot_id != context_.state.boots.back().boot_id) {
     retain_witnessed_boots(source.host_id, witnessed ? witnessed->boot_id : 0);
     context_.state.is_last_boot_witnessed = true;

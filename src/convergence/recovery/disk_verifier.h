@@ -39,6 +39,8 @@ class DiskVerifier {
   Task<> handle_replay_response(NodeId peer, ReplayWaitResponse response);
   // Fetches the writes of `source`, which is up but unreachable, through the heard replicas.
   Task<Result<>> request_relays(NodeId source);
+  // Compares the disk with what `source` has witnessed, once `relay` has delivered its writes.
+  Task<Result<>> request_relayed_check(NodeId source, NodeId relay);
   Task<> pull_dropped_writes(NodeId peer);
   std::set<NodeId> list_pending_witnesses() const;
   bool is_reachable(NodeId peer, const Error& error) const;
@@ -49,6 +51,11 @@ class DiskVerifier {
   std::string describe_missing_replicas() const;
   Task<> publish_progress();
   void retain_witnessed_boots(const Uuid& host_id, uint64_t last_boot_id);
+  // Adds a total loss if the disk lacks `witnessed`, which a witness at `epoch` has reported.
+  void compare_position(const std::optional<DiskPosition>& witnessed, cluster::Epoch epoch,
+                        std::string_view witness_name);
+  // Errors: not_ready: the local metadata is before `epoch`.
+  Result<> compare_epoch(cluster::Epoch epoch);
   Task<Result<>> compare_purge_state(NodeId peer, const PurgeState& peer_state);
   Task<Result<>> commit_losses();
   Task<Result<DiskPosition>> handle_observation(rpc::Endpoint source, ObservationRequest request);
@@ -58,6 +65,9 @@ class DiskVerifier {
   MonotonicTime start_time_;
   std::set<NodeId> fenced_peers_;
   std::set<NodeId> heard_peers_;  // They have also completed their replay.
+  // Each source and relay of request_relayed_check(). The source counts as heard in the ranges of
+  // the relay, while the relay does.
+  std::set<std::pair<NodeId, NodeId>> relayed_checks_;
   // The witnesses that continue an observation from the last state of the disk on, each with the
   // nodes that have handed it over.
   std::set<std::pair<NodeId, std::set<NodeId>>> continuous_peers_;

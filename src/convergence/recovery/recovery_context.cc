@@ -8,6 +8,20 @@ namespace widecore::convergence {
 namespace {
 
 constexpr Duration kMinPauseDuration = 5s;
+// With fewer, a node also has no peer while one restarts beside a dead one, which must succeed.
+constexpr size_t kMinIsolationMemberCount = 4;
+
+// Whether the node has lost all peers, which may be writing without it.
+bool is_isolated(const cluster::ClusterService& cluster) {
+  const auto& metadata = cluster.get_metadata();
+  const auto is_peer_up = [&](const cluster::NodeInfo& node) {
+    return node.id != metadata->get_local_node_id() && node.is_participant() &&
+           cluster.is_node_up(node.id);
+  };
+  return metadata == nullptr ||
+         (std::ranges::none_of(metadata->get_nodes(), is_peer_up) &&
+          metadata->get_topology().count_participants() >= kMinIsolationMemberCount);
+}
 
 }  // namespace
 
@@ -134,6 +148,8 @@ Task<DiskPosition> RecoveryContext::capture_position() {
   boot.gain_count = saved_gain_count_;
   const MonotonicTime now = get_monotonic_time();
   if (now - std::exchange(last_capture_time_, now) >= kMinPauseDuration) ++boot.pause_count;
+  const bool was_isolated = std::exchange(was_isolated_, is_isolated(get_cluster()));
+  if (was_isolated_ && !was_isolated) ++boot.pause_count;
   co_return boot;
 }
 

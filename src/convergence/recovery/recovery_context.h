@@ -57,7 +57,7 @@ class RecoveryContext {
   bool is_purge_state_known() const { return cores[0].purge_gate->is_state_known(); }
 
   // Updates and returns the position of the present boot. The Witness calls it in each period, so a
-  // long interval between two calls counts as a pause.
+  // long interval between two calls counts as a pause. So does an isolation from all peers.
   Task<DiskPosition> capture_position();
   bool is_disk_verified() const { return unverified.is_empty() && pending_pull_sources.empty(); }
   // Copies `active_witnesses` and `unverified` into the state. While the schema is unverified or a
@@ -135,6 +135,7 @@ class RecoveryContext {
   ByteBuffer saved_contents_;
   uint64_t saved_gain_count_ = 0;
   MonotonicTime last_capture_time_ = get_monotonic_time();
+  bool was_isolated_ = true;  // At the last capture_position(). A starting node has no peer yet.
   bool has_save_error_ = false;
   bool has_total_loss_ = false;
   Counter& total_losses_ = register_counter("widecore_recovery_disk_losses_total",

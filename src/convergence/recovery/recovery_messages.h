@@ -111,4 +111,24 @@ struct RelayRequest {
   WIDECORE_FIELDS(cluster_id, node, source)
 };
 
+struct WitnessReport {
+  cluster::Epoch epoch = 0;
+  PurgeState purge_state;
+  std::optional<DiskPosition> last_position;
+  WIDECORE_FIELDS(epoch, purge_state, last_position)
+};
+
+// From `peer`, to a witness that has completed its RelayRequest and passes this on to `source`. The
+// response has what an observation and a fence would have told `peer`. From protocol version 6 on.
+// Errors: not_ready: the relayed writes may lack one that `peer` has acknowledged.
+struct WitnessReportRequest {
+  static constexpr rpc::Verb kVerb{124, rpc::Lane::control, SchedulingClass::system};
+  using Response = WitnessReport;
+
+  Uuid cluster_id;
+  NodeId peer = 0;
+  NodeId source = 0;
+  WIDECORE_FIELDS(cluster_id, peer, source)
+};
+
 }  // namespace widecore::convergence

@@ -48,6 +48,8 @@ void Witness::start() {
   handover_.start(std::bind_front(&Witness::wait_for_log_delivery, this));
   context_.rpc.register_call_handler<RelayRequest>(
       [this](rpc::Endpoint, RelayRequest request) { return handle_relay(request); });
+  context_.rpc.register_call_handler<WitnessReportRequest>(
+      [this](rpc::Endpoint, WitnessReportRequest request) { return handle_report(request); });
   context_.rpc.register_call_handler<ReplayWaitRequest>(
       [this](rpc::Endpoint, ReplayWaitRequest request) { return handle_replay_wait(request); });
   context_.rpc.register_call_handler<DeliveryWaitRequest>(
@@ -351,6 +353,23 @@ Task<Result<ReplayWaitResponse>> Witness::handle_relay(RelayRequest request) {
     state.has_requested_replay = false;
   }
   co_return co_await handle_replay_wait({request.cluster_id, request.node});
+}
+
+Task<Result<WitnessReport>> Witness::handle_report(WitnessReportRequest request) {
+  CO_RETURN_IF_ERROR(
+      context_.check_sender(request.cluster_id, std::max(request.peer, request.source)));
+  if (request.source != context_.get_metadata()->get_local_node_id()) {
+    // A copied range is in no log, so this node could not have relayed its writes.
+    if (context_.has_total_loss() || !context_.state.losses.empty()) {
+      co_return make_error(ErrorCode::not_ready, "the relay has lost data");
+    }
+    co_return co_await context_.call_node(request.source, request, kObservationTimeout);
+  }
+  if (co_await holds_on_any_core(&replication::CatchUpService::has_dropped_writes, request.peer)) {
+    co_return make_error(ErrorCode::not_ready, "the witness has dropped writes from its backlog");
+  }
+  co_return WitnessReport{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
+                          find_witnessed_position(request.peer)};
 }
 
 Task<Result<>> Witness::wait_for_log_delivery(NodeId peer) {

@@ -81,6 +81,7 @@ class Witness {
   Task<Result<FenceResponse>> handle_startup_fence(FenceRequest request);
   Task<Result<FenceResponse>> decline_fence(NodeId peer, Error reason);
   Task<Result<ReplayWaitResponse>> handle_relay(RelayRequest request);
+  Task<Result<WitnessReport>> handle_report(WitnessReportRequest request);
   Task<Result<FenceResponse>> handle_fence(FenceRequest request);
   Task<Result<ReplayWaitResponse>> handle_replay_wait(ReplayWaitRequest request);
   Task<Result<std::vector<Loss>>> handle_delivery_wait(DeliveryWaitRequest request);

@@ -1,4 +1,6 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
 
 #include "convergence/recovery/recovery_service.h"
 #include "replication/catch_up/cursor_file.h"
@@ -155,6 +157,27 @@ TEST_F(FailedDiskTest, DroppedWritesAreCopiedFromAFullNodeThatCannotSaveItsState
   wait_for_recovery(0);
   EXPECT_EQ(read_metric(0, "widecore_recovery_disk_losses_total"), 1);
   EXPECT_EQ(read_from_store(0, "missed"), row_);
+}
+
+// A witness forgets its evidence once it has an answer, so the node gives none before the save. Its
+// disk then stays unchecked, and the writes that it has dropped cannot be copied.
+TEST_F(FailedDiskTest, KnownIssueNodeThatCannotSaveItsLossStopsARestartOfTheCluster) {
+  const auto snapshot = machines_[0]->get_disk().take_snapshot();
+  ASSERT_OK(write_key(1, "lost", ConsistencyLevel::all));
+  simulation_.run_for(3s);
+  for (SimulatedMachine* machine : machines_) machine->cut_power();
+  machines_[0]->get_disk().restore_snapshot(snapshot);
+  for (const char* directory : {"/data/core0", "/data/core1"}) {
+    machines_[0]->get_disk().corrupt_byte(get_cursor_path(directory), 14);
+  }
+  restart_node(0);
+  machines_[0]->get_disk().write_file("/data/recovery_state.tmp/file", "");
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(30s);
+  ASSERT_EQ(read_metric(0, "widecore_recovery_disk_losses_total"), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovering(1)), "is_recovering");
+  ASSERT_OK(run_on_node(0, 0, unblock_state_file));
+  for (const size_t index : {0, 1, 2}) wait_for_recovery(index);
 }
 
 TEST_F(FailedDiskTest, FullNodeIsASourceOfARebuild) {

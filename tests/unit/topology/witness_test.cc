@@ -84,6 +84,13 @@ class WitnessTest : public SafetyFixture {
     }));
     machines_[kRestarted]->cut_power();
   }
+  void restart_cluster_beside_broken_link(const SimulatedDisk::Snapshot& snapshot) {
+    for (SimulatedMachine* machine : machines_) machine->cut_power();
+    break_link();
+    restart_from_copy(snapshot);
+    for (const size_t index : {kHolder, kThird}) start_node(index);
+    simulation_.run_for(1min);
+  }
   void break_link() { simulation_.partition_machines(*machines_[kHolder], *machines_[kRestarted]); }
 };
 
@@ -122,6 +129,34 @@ TEST_F(WitnessTest, WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk) {
   simulation_.run_for(20s);
   const int version = read_version(kThird);
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(version, 1), "version");
+}
+
+class FourNodeWitnessTest : public WitnessTest {
+ protected:
+  void SetUp() override {
+    start_cluster({1, 1, 1, 1});
+    simulation_.run_for(3s);
+  }
+};
+
+// The third node loses a peer that the other two do not account for, so it may be the absent one.
+TEST_F(FourNodeWitnessTest, WitnessThatWasCutOffFromAllAtTheTimeOfTheCopyVerifiesNoDisk) {
+  int key = 0;
+  while (is_replica(3, std::to_string(key))) ++key;
+  simulation_.isolate_machine(*machines_[kThird]);
+  const auto snapshot = copy_disk();
+  simulation_.run_for(10s);
+  ASSERT_OK(write_partition(kHolder, key, make_partition(key, 2)));
+  simulation_.reset_connections(*machines_[kHolder], *machines_[kThird]);
+  machines_[kHolder]->cut_power();
+  machines_[3]->cut_power();
+  restart_from_copy(snapshot);
+  simulation_.heal_network();
+  simulation_.run_for(20s);
+  EXPECT_FALSE(read_partition(kThird, key, ConsistencyLevel::quorum));
+  for (const size_t index : {kHolder, size_t{3}}) start_node(index);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRestarted));
+  EXPECT_TRUE(read_from_store(kRestarted, std::to_string(key)) == make_partition(key, 2));
 }
 
 // Indirect probes keep the third node up.
@@ -317,14 +352,41 @@ TEST_F(WitnessTest, BothEndsOfABrokenLinkRestartTogether) {
   }));
 }
 
-// A known issue. No witness is continuous, and the ends of the link cannot check each other.
+// No witness is continuous, so the ends of the link check each other through the third node.
 TEST_F(WitnessTest, ClusterRestartsBesideABrokenLink) {
-  for (SimulatedMachine* machine : machines_) machine->cut_power();
-  break_link();
-  for (const size_t index : {kHolder, kRestarted, kThird}) start_node(index);
-  simulation_.run_for(1min);
-  ASSERT_TRUE(has_recovered(kThird));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_version(kThird), 1), "read_version");
+  restart_cluster_beside_broken_link(copy_disk());
+  for (const size_t index : {kHolder, kRestarted, kThird}) {
+    EXPECT_TRUE(has_recovered(index));
+    EXPECT_EQ(read_version(index), 1);
+  }
+  EXPECT_EQ(count_disk_losses(), 0);
+}
+
+TEST_F(WitnessTest, WitnessBehindABrokenLinkDetectsARollbackAfterARestartOfTheCluster) {
+  machines_[kThird]->cut_power();
+  const auto snapshot = copy_disk();
+  simulation_.run_for(10s);
+  ASSERT_OK(write_version(kHolder, 2));
+  simulation_.run_for(3s);
+  restart_cluster_beside_broken_link(snapshot);
+  EXPECT_EQ(count_disk_losses(), 1);
+  EXPECT_FALSE(has_recovered(kRestarted));
+  EXPECT_NE(read_version(kRestarted), 1);
+  EXPECT_EQ(read_version(kThird), 2);
+  simulation_.heal_network();
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRestarted));
+  EXPECT_TRUE(read_from_store(kRestarted, "0") == make_partition(0, 2));
+}
+
+TEST_F(WitnessTest, UnobservedWriteBehindABrokenLinkIsRelayedAfterARestartOfTheCluster) {
+  machines_[kThird]->cut_power();
+  simulation_.run_for(10s);
+  const auto snapshot = copy_disk();
+  ASSERT_OK(write_version(kHolder, 2));
+  restart_cluster_beside_broken_link(snapshot);
+  ASSERT_EQ(count_disk_losses(), 0);
+  ASSERT_TRUE(has_recovered(kRestarted));
+  EXPECT_TRUE(read_from_store(kRestarted, "0") == make_partition(0, 2));
 }
 
 TEST_F(WitnessTest, RolledBackWriteBehindABrokenLinkIsRelayedBeforeReads) {
