@@ -39,15 +39,23 @@ was paused or cut off for hours.
 write, node 1 dies, and node 2 returns with its disk of time t. The disk of node 2 and all that node 3 has received are equal. Run A must serve, so run B
 does. The same holds for a write that node 3 missed after its last observation, about a second.
 
+That argument needs the two runs to be equal for node 3. With four or more members, a node that is cut off from all of them also loses peers that run A does not
+explain. Such an isolation now counts as a pause. The cost: if every other member fails at once and one stays down, its ranges wait for it.
+
 A node that restarts alone cannot serve even at `ONE` for the same reason: its intact disk equals one from before a purge round, whose deleted rows
 would return. It now names what it waits for, and obeys `accept-data-loss`.
 
 **Open.** A rebuild waits for a dead replica even if three of five are intact. Copying from those three was tried and dropped. It finds every quorum write, but the absent replica's
-cursors still count its other writes as delivered to the rebuilt node, and no argument was found that tracked reads stay correct between its return and the repair.
+cursors still count its other writes as delivered to the rebuilt node R. R's own repair mark keeps the pair from tracked reads, but the absent replica D also reports
+watermarks to the others. If it replays a write that only D and R had to a third replica X, X believes that R has it. A tracked read of X, D and R then returns the write,
+and a later read of R and the other two misses it. D would first have to learn of the rebuild and mark R, which no release does.
+
+A full node that has missed a write serves no reads after a restart until it can store it. In one run it refused the write. In another it acknowledged it to a coordinator that
+has since failed, and returns with a disk from a second earlier that is now full. Its disk and the witness's log are equal, and the second run must not serve.
 
 **Cost.** After all three replicas were down at once, two no longer serve without the third or the operator. A restart with a backlog beside a dead peer takes up to 1 s longer.
 The state file and two messages have
 further fields, which earlier versions skip.
 
-**Tests.** `WitnessTest.*`, of which `WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk` is run B and an expected failure. The simulation's
+**Tests.** `FourNodeWitnessTest.*` and `WitnessTest.*`, of which `WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk` is run B and an expected failure. The simulation's
 `disk_rollback` now also restarts the old disk beside a peer that missed the last writes.

@@ -15,11 +15,13 @@ The earlier pulls are safe because a source need not be complete. It must only h
 
 **A defect of that fix**, found by the simulation before its release. After all three nodes restarted, two waited for a full one that had dropped writes and could not even use the
 reserve of its state file. It refused every observation because it could not save that its boot was witnessed, so its disk stayed unchecked and served no pull. It now answers without
-that save unless it has a total loss. If it restarts before any save succeeds, it drops that boot and records a needless total loss; while it cannot save that loss, the wait remains.
+that save unless it has a total loss. If it restarts before any save succeeds, it drops that boot and records a needless total loss; while it cannot save that loss, the wait remains
+(`FailedDiskTest.KnownIssueNodeThatCannotSaveItsLossStopsARestartOfTheCluster`): an answer would make the witness forget its evidence.
 Keeping the boot was tried, and the simulation showed that it hides a rollback: a copy of the disk from before the save of a loss passed as intact.
 Test: `FailedDiskTest.DroppedWritesAreCopiedFromAFullNodeThatCannotSaveItsState`.
 
-**Open.** A witness of an earlier release does not count its pauses, so one that was paused while the disk was written still counts as continuous. That ends with its upgrade.
-Counting no such witness would stop every restart beside a dead node during an upgrade.
+**Earlier releases.** A witness of 0.2.0 or earlier does not count its pauses, so one that was paused while the disk was written still counts as continuous. Its messages are the same
+whether it ran beside two dead peers or was paused beside two live ones, so no upgraded node can tell those runs apart. Counting no such witness would stop every restart beside a
+dead node during an upgrade. It is thus one of the defects that end with the upgrade of that node.
 
 **Cost.** The node waits for the third replica if its only witness is of an earlier release and has restarted, or if the copy of dropped writes fails.

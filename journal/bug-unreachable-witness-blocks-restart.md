@@ -13,10 +13,15 @@ witness, and to replay them. In all three cases the range still needs a [continu
 position but the last second's. `status` names the witness and the error. A restarted metadata voter had the same wait; once a verified voter has
 answered, it treats one behind a broken link as it treats one that is cut off from all, and keeps asking it.
 
-**Rejected.** Skipping a witness that times out: it may hold the only copy of a rolled-back write. Counting a relayed witness as heard: it has not
+**Rejected.** Skipping a witness that times out: it may hold the only copy of a rolled-back write. Counting a relayed witness as heard by its writes alone: it has not
 checked the disk, and data that was streamed is in no log.
 
-**Cost.** Such a restart takes 5 to 15 s. After a restart of all replicas, or while the relay has a full disk or an earlier version, the wait remains.
+**After a restart of all replicas** no witness is continuous, so both ends of the link still waited. The relay now also fetches the source's last position of the node, its
+epoch and its purge state, and the node compares them as in an observation and a fence. Streamed data is part of that position. The source then counts as heard in the
+ranges of the relay. It does not if it has dropped writes for the node, which only a direct copy could bring, or if the relay has lost data.
 
-**Tests.** `WitnessTest.BothEndsOfABrokenLinkRestartTogether`, `WitnessTest.RolledBackWriteBehindABrokenLinkIsRelayedBeforeReads`,
+**Cost.** Such a restart takes 5 to 15 s. The wait remains while the relay has a full disk or an earlier version, and after a restart of all replicas beside a suspended peer.
+
+**Tests.** `WitnessTest.BothEndsOfABrokenLinkRestartTogether`, `WitnessTest.ClusterRestartsBesideABrokenLink`, `WitnessTest.*AfterARestartOfTheCluster`,
+`WitnessTest.RolledBackWriteBehindABrokenLinkIsRelayedBeforeReads`,
 `WitnessTest.WitnessThatCannotReportItsCoreCountCountsAsDown`, `InactiveWitnessTest.SuspendedWitnessThatCannotResumeCountsAsDown`.

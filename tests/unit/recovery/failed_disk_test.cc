@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-
 #include "convergence/recovery/recovery_service.h"
 #include "replication/catch_up/cursor_file.h"
 #include "runtime/file.h"
