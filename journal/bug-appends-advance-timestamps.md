@@ -6,6 +6,6 @@
 
 **Cause.** Each row took its list position from the core's `WriteClock`, which advances by at least 1 microsecond per call.
 
-**Fix.** All rows of a statement use the same positions, since a position orders only the elements of one row. It has no cost.
+**Fix.** All positions of a request [share one time](bug-pipelined-write-order.md). It has no cost.
 
 **Test.** `ModificationTest.AppendToManyRowsKeepsTheOrderOfLaterWrites`.

@@ -10,6 +10,10 @@ The separate queue of a hot key, and a repetition after a schema change, can reo
 **Fix.** A request gets its timestamp before its compilation, and keeps it. The requests of its connection that it has overtaken get theirs first.
 Assigning one to each frame as it is read was rejected on paper: frames are read faster than one per microsecond, so timestamps would lead the clock.
 
-**Cost.** One list insertion for each request; throughput was not measured. Pipelined list appends still take their positions in the order of execution.
+**List appends** took their positions from the core's clock when they were evaluated, so they had the same defect, also with client timestamps.
+Every write now gets such a time, and it is the order of all of its appends and prepends. Those of one request count up or down from one random discriminator.
+The client's timestamp cannot be the order: an append from a slow clock would then precede an acknowledged one.
 
-**Tests.** `WriteArrivalTest.PipelinedWritesWithoutTimestampsKeepTheirOrder`, `test_last_pipelined_write_wins`.
+**Cost.** One list insertion for each request, and two more clock readings for each write; throughput was not measured.
+
+**Tests.** `WriteArrivalTest.PipelinedWritesWithoutTimestampsKeepTheirOrder` and `PipelinedListAppendsKeepTheirOrder`, `test_last_pipelined_write_wins`.

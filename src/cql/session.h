@@ -46,7 +46,7 @@ struct ArrivalInterval {
   MonotonicTime latest = kNoDeadline;
   // If set, a full receive window may have kept the request at its client since this time.
   MonotonicTime stall_start_time = kNoDeadline;
-  // Of a write without a client timestamp. 0: it is assigned at the execution.
+  // See WriteTime. 0: it is assigned at the execution.
   int64_t assigned_timestamp = 0;
 };
 
@@ -58,7 +58,7 @@ struct ClientClock {
   // Compares the timestamp and the arrival of the last write whose arrival time was known.
   State state = State::unknown;
   int64_t lag_microseconds = 0;         // Of that timestamp, if the state is `synchronized`.
-  int64_t last_assigned_timestamp = 0;  // Of the last write without a client timestamp.
+  int64_t last_assigned_timestamp = 0;  // Of the last write.
 };
 
 // The state of one client connection.

@@ -9,6 +9,7 @@
 #include "model/cql_value.h"
 #include "model/merge.h"
 #include "model/result_builder.h"
+#include "model/write_clock.h"
 #include "runtime/simulation.h"
 
 // Parses, compiles and executes a statement on one partition in memory. The input is the text,
@@ -94,7 +95,8 @@ class StatementRunner {
   }
 
   Result<> run_modification(const ModificationPlan& plan, EvaluationContext& context) {
-    BoundModification modification(plan, context, clock_, /*marks_list_assignments=*/true);
+    ListSegmentGenerator list_segments(clock_.issue_timestamp(kNowMicroseconds));
+    BoundModification modification(plan, context, list_segments, /*marks_list_assignments=*/true);
     RETURN_IF_ERROR(modification.bind_values(clock_.issue_timestamp(kNowMicroseconds)));
     ASSIGN_OR_RETURN(const Bytes mutation, modification.encode_partition(1_MiB, partition_));
     WIDECORE_ASSERT(validate_partition(mutation));

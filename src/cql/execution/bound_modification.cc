@@ -108,10 +108,7 @@ Result<> BoundModification::append_rows(ByteBuffer& output, size_t max_bytes,
   }
   EntryCursor current(current_entries);
   absl::InlinedVector<char, 128> position_bytes;
-  const WriteClock initial_clock = clock_;
   for (const Bytes prefix : prefixes_) {
-    // All rows append at the same list positions, or the clock would advance faster than real time.
-    clock_ = initial_clock;
     position_bytes.assign(prefix.data(), prefix.data() + prefix.size());
     position_bytes.push_back(kRowSuffix);
     const Bytes position(position_bytes.data(), position_bytes.size());
@@ -120,7 +117,7 @@ Result<> BoundModification::append_rows(ByteBuffer& output, size_t max_bytes,
     CellCollector collector(times_, context_.arena, marks_list_assignments_);
     RETURN_IF_ERROR(collector.apply_operations(
         plan_.regular_operations, is_stored ? current.get_row().get_cells() : CellCursor({}),
-        context_, clock_));
+        context_, list_segments_));
     if (!exact_keys_.empty()) add_exact_keys(prefix, collector);
     writer.append_row(position, plan_.writes_row_marker ? times_.liveness : Liveness(),
                       collector.get_cells(),
@@ -142,7 +139,7 @@ Result<Bytes> BoundModification::encode_partition(size_t max_bytes, Bytes curren
   } else {
     CellCollector collector(times_, context_.arena, marks_list_assignments_);
     RETURN_IF_ERROR(collector.apply_operations(
-        plan_.static_operations, CellCursor(stored.header.static_cells), context_, clock_));
+        plan_.static_operations, CellCursor(stored.header.static_cells), context_, list_segments_));
     append_header(output, {}, collector.get_cells());
   }
   RETURN_IF_ERROR(append_rows(output, max_bytes, stored.entries));

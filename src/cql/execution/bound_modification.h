@@ -12,11 +12,11 @@ namespace widecore::cql {
 class BoundModification {
  public:
   // All arguments must outlive this object.
-  BoundModification(const ModificationPlan& plan, EvaluationContext& context, WriteClock& clock,
-                    bool marks_list_assignments)
+  BoundModification(const ModificationPlan& plan, EvaluationContext& context,
+                    ListSegmentGenerator& list_segments, bool marks_list_assignments)
       : plan_(plan),
         context_(context),
-        clock_(clock),
+        list_segments_(list_segments),
         marks_list_assignments_(marks_list_assignments) {}
 
   // Must be called first.
@@ -40,7 +40,7 @@ class BoundModification {
 
   const ModificationPlan& plan_;
   EvaluationContext& context_;
-  WriteClock& clock_;
+  ListSegmentGenerator& list_segments_;
   const bool marks_list_assignments_;
   std::vector<Value> json_inputs_;
   WriteTimes times_;

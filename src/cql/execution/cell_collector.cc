@@ -34,6 +34,17 @@ bool is_deletion_of_unset_element(const ColumnOperation& operation,
 
 }  // namespace
 
+ListSegment ListSegmentGenerator::generate_segment(bool is_prepend) {
+  // The size limit of a request allows far fewer operations.
+  constexpr uint32_t kMaxSegmentCount = 1U << 30;
+  if (segment_count_ == 0) {
+    first_discriminator_ = kMaxSegmentCount + static_cast<uint32_t>(get_random()()) / 2;
+  }
+  const uint32_t offset = segment_count_++;
+  return is_prepend ? ListSegment{-request_time_, first_discriminator_ - offset}
+                    : ListSegment{request_time_, first_discriminator_ + offset};
+}
+
 Bytes CellCollector::make_key_path(const ColumnSchema& column, Bytes key) {
   ByteBuffer path;
   append_key_component(path, column.type.parameters[0], /*is_descending=*/false, key);
@@ -74,7 +85,8 @@ void CellCollector::add_elements(const ColumnSchema& column, Bytes value,
 }
 
 Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operation, Value value,
-                                                   EvaluationContext& context, WriteClock& clock) {
+                                                   EvaluationContext& context,
+                                                   ListSegmentGenerator& segments) {
   const ColumnSchema& column = *operation.column;
   if (operation.kind == Kind::assign_element) {
     ASSIGN_OR_RETURN(const Bytes key,
@@ -110,9 +122,7 @@ Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operat
       add_cell(column, arena_.store_buffer(make_segment_path(segment)), Value());
     }
   } else if (column.type.kind == TypeKind::list) {
-    const int64_t order = clock.issue_timestamp(context.now_microseconds);
-    segment = {operation.kind == Kind::prepend_elements ? -order : order,
-               static_cast<uint32_t>(get_random()())};
+    segment = segments.generate_segment(operation.kind == Kind::prepend_elements);
   }
   add_elements(column, value.get_bytes(), segment);
   return {};
@@ -176,7 +186,7 @@ Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, V
 
 Result<> CellCollector::apply_operations(std::span<const ColumnOperation> operations,
                                          CellCursor current_cells, EvaluationContext& context,
-                                         WriteClock& clock) {
+                                         ListSegmentGenerator& segments) {
   // The elements of each list whose last operation was by index. Their values may be outdated.
   std::map<ColumnId, std::vector<Cell>> indexed_lists;
   for (const ColumnOperation& operation : operations) {
@@ -196,7 +206,7 @@ Result<> CellCollector::apply_operations(std::span<const ColumnOperation> operat
       RETURN_IF_ERROR(apply_list_operation(operation, value, list->second, context));
       if (!is_by_index) indexed_lists.erase(list);
     } else {
-      RETURN_IF_ERROR(apply_multi_cell_operation(operation, value, context, clock));
+      RETURN_IF_ERROR(apply_multi_cell_operation(operation, value, context, segments));
     }
   }
   return {};

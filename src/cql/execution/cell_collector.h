@@ -5,7 +5,6 @@
 #include "cql/plan/modification_plan.h"
 #include "cql/value/cell_path.h"
 #include "model/partition_format.h"
-#include "model/write_clock.h"
 
 namespace widecore::cql {
 
@@ -13,6 +12,21 @@ namespace widecore::cql {
 struct WriteTimes {
   Liveness liveness;
   Tombstone tombstone;
+};
+
+// Gives the appends and prepends of one request their segments. They all have the request's time as
+// their order, so that requests keep their order whichever is evaluated first.
+class ListSegmentGenerator {
+ public:
+  explicit ListSegmentGenerator(int64_t request_time) : request_time_(request_time) {}
+
+  // An append sorts after the earlier ones, and a prepend before them.
+  ListSegment generate_segment(bool is_prepend);
+
+ private:
+  int64_t request_time_;
+  uint32_t first_discriminator_ = 0;
+  uint32_t segment_count_ = 0;
 };
 
 // Turns column operations into the cells of one row. Views point into the operands or `arena`.
@@ -24,7 +38,7 @@ class CellCollector {
   // `current_cells` are those of the stored row, if an operation needs them.
   // Errors: invalid_argument.
   Result<> apply_operations(std::span<const ColumnOperation> operations, CellCursor current_cells,
-                            EvaluationContext& context, WriteClock& clock);
+                            EvaluationContext& context, ListSegmentGenerator& segments);
 
   // Adds the cells that hold `value` in `column`, and no tombstone.
   void add_value(const ColumnSchema& column, Bytes value, const ListSegment& segment = {}) {
@@ -48,7 +62,7 @@ class CellCollector {
   void add_keyed_element(const ColumnSchema& column, Bytes key, Value mapped_value);
   Bytes make_key_path(const ColumnSchema& column, Bytes key);
   Result<> apply_multi_cell_operation(const ColumnOperation& operation, Value value,
-                                      EvaluationContext& context, WriteClock& clock);
+                                      EvaluationContext& context, ListSegmentGenerator& segments);
   // Returns the live elements of the list after the operations so far, as Cassandra does.
   Result<std::vector<Cell>> collect_list_elements(const ColumnSchema& column,
                                                   CellCursor current_cells,

@@ -73,8 +73,7 @@ class WriteSet {
     return services_.cluster.get_metadata()->get_schema().feature_level;
   }
   BoundModification make_modification(const ModificationPlan& plan) {
-    return {plan, context_, services_.write_clock,
-            get_feature_level() >= kAssignmentMarkerFeatureLevel};
+    return {plan, context_, list_segments_, get_feature_level() >= kAssignmentMarkerFeatureLevel};
   }
   Result<> bind_modification(const ModificationPlan& plan, BoundModification& modification) {
     RETURN_IF_ERROR(clock_status_);
@@ -112,6 +111,7 @@ class WriteSet {
   ExecutionServices& services_;
   ValueArena arena_;
   const WriteTime time_;
+  ListSegmentGenerator list_segments_{time_.assigned_timestamp};
   const Result<> clock_status_ = services_.coordinator.get_purge_hooks().check_local_clock();
   EvaluationContext context_;
   BoundValues bound_values_;

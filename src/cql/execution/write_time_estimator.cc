@@ -21,10 +21,11 @@ WriteTime apply_client_timestamp(WriteTime time, int64_t min_send_time, Timestam
   if (client.state == ClientClock::State::unknown) {
     // An older timestamp is either that of a delayed write, or from a slow clock.
     const bool is_current = timestamp >= time.latest - kToleranceMicroseconds;
-    return {std::min(is_current ? time.latest : time.earliest, timestamp), time.latest};
+    time.earliest = std::min(is_current ? time.latest : time.earliest, timestamp);
+    return time;
   }
-  const int64_t send_time = std::min(timestamp + client.lag_microseconds, time.latest);
-  return {send_time, send_time};
+  time.earliest = time.latest = std::min(timestamp + client.lag_microseconds, time.latest);
+  return time;
 }
 
 }  // namespace
@@ -40,12 +41,10 @@ WriteTime WriteTimeEstimator::estimate_time(ArrivalInterval arrival,
     return now - to_microseconds(monotonic_now - std::min(time, monotonic_now));
   };
   WriteTime time{convert_time(arrival.earliest), convert_time(arrival.latest)};
-  if (!client_timestamp) {
-    time.assigned_timestamp = arrival.assigned_timestamp != 0
-                                  ? arrival.assigned_timestamp
-                                  : assign_timestamp(now, time.latest, client);
-    return time;
-  }
+  time.assigned_timestamp = arrival.assigned_timestamp != 0
+                                ? arrival.assigned_timestamp
+                                : assign_timestamp(now, time.latest, client);
+  if (!client_timestamp) return time;
   MonotonicTime stall_start_time = arrival.stall_start_time;
   if (pauses_.is_affected_by_pause(std::min(arrival.latest, monotonic_now))) [[unlikely]]
     stall_start_time = std::min(stall_start_time, pauses_.get_pause_start_time());

@@ -12,7 +12,7 @@ namespace widecore::cql {
 struct WriteTime {
   int64_t earliest = 0;  // Purge fences check this.
   int64_t latest = 0;    // A TTL counts from this.
-  // Only set for a request without a client timestamp.
+  // Orders list elements, and is the timestamp of a request without a client timestamp.
   Timestamp assigned_timestamp = kMissingTimestamp;
 };
 

@@ -245,12 +245,11 @@ void RequestExecutor::store_estimate(RequestState& state) const {
   state.expected_response_size = estimate_response_size(*state.request).value_or(0);
 }
 
-void RequestExecutor::assign_timestamps(QueuedRequest& request, bool has_client_timestamp) {
+void RequestExecutor::assign_timestamps(QueuedRequest& request) {
   const auto may_write = [](std::optional<StatementKind> kind) {
     return !kind || kind == StatementKind::without_rows;
   };
-  if (has_client_timestamp || !may_write(request.statement_kind)) [[likely]]
-    return request.frame_order_node.unlink();
+  if (!may_write(request.statement_kind)) return request.frame_order_node.unlink();
   while (request.frame_order_node.is_linked()) {
     QueuedRequest& oldest = undated_requests_.pop_front().request;
     if (&oldest == &request || oldest.header.opcode == Opcode::query ||
@@ -300,10 +299,8 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
   if constexpr (requires { request.keyspace; }) request.keyspace = state->request->keyspace;
   const cluster::Epoch epoch = services_.cluster.get_metadata()->get_epoch();
   if (result) {
-    if constexpr (std::is_same_v<Request, protocol::QueryRequest>) {
-      assign_timestamps(*state->request, request.parameters.default_timestamp.has_value());
-    } else if constexpr (std::is_same_v<Request, protocol::BatchRequest>) {
-      assign_timestamps(*state->request, request.default_timestamp.has_value());
+    if constexpr (!std::is_same_v<Request, protocol::PrepareRequest>) {
+      assign_timestamps(*state->request);
     }
     const cql::ArrivalInterval arrival = state->request->socket_arrival;
     cql::QueryProcessor& processor = services_.processor;
@@ -342,8 +339,7 @@ void RequestExecutor::start_prepared_request(Bytes message, std::unique_ptr<Requ
       [[unlikely]] {
     return finish_request(std::move(state), status);
   }
-  assign_timestamps(*state->request,
-                    state->execute_request.parameters.default_timestamp.has_value());
+  assign_timestamps(*state->request);
   state->executor = this;
   state->metadata_epoch = services_.cluster.get_metadata()->get_epoch();
   std::optional<Task<Result<>>> execution = services_.processor.start_request(

@@ -56,9 +56,10 @@ class RequestExecutor final : private AdmissionQueue::Client {
   void store_estimate(RequestState& state) const;
   void record_response_size(const RequestState& state, bool is_successful);
 
-  // Call when the execution of `request` starts. If it needs a timestamp, the requests that it has
-  // overtaken get theirs first, so that writes take effect in the order of their frames.
-  void assign_timestamps(QueuedRequest& request, bool has_client_timestamp);
+  // Call when the execution of `request` starts. If it may write, the requests that it has
+  // overtaken get their timestamps first, so that writes and list appends take effect in the order
+  // of their frames.
+  void assign_timestamps(QueuedRequest& request);
   // Takes `state` unless it fails.
   Result<> start_request(std::unique_ptr<RequestState>& state);
   // `message` points into the body of `state->request`.

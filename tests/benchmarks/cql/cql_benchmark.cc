@@ -38,8 +38,8 @@ Bytes encode_insert(const StatementPlan& plan, Bytes feature, ValueArena& arena)
   const Value values[] = {Bytes("12345678"), feature, Bytes("87654321"), Bytes(value)};
   EvaluationContext context{arena, kNowMicroseconds};
   BoundValues bound_values;
-  WriteClock clock;
-  BoundModification modification(std::get<ModificationPlan>(plan.body), context, clock,
+  ListSegmentGenerator list_segments(kNowMicroseconds);
+  BoundModification modification(std::get<ModificationPlan>(plan.body), context, list_segments,
                                  /*marks_list_assignments=*/true);
   WIDECORE_ASSERT(bound_values.bind_values(plan.markers, values, {}, context));
   WIDECORE_ASSERT(modification.bind_values(kNowMicroseconds));

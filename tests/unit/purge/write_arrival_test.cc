@@ -198,23 +198,31 @@ TEST_F(WriteArrivalTest, PipelinedWritesWithoutTimestampsKeepTheirOrder) {
   }
 }
 
-// A known issue: list elements take their positions in the order of execution.
-TEST_F(WriteArrivalTest, KnownIssuePipelinedListAppendsAreReordered) {
+TEST_F(WriteArrivalTest, PipelinedListAppendsKeepTheirOrder) {
   write_to_all("CREATE TABLE lists (k int PRIMARY KEY, l list<int>)");
-  run_on_client([&] {
-    for (const std::string& text :
-         {"UPDATE ks.lists SET l = l + [1] WHERE k = 0" + std::string(5_KiB, ' '),
-          std::string("UPDATE ks.lists SET l = l + [2] WHERE k = 0")}) {
-      protocol::append_request_frame(
-          socket_.get_output(), kWriteStream,
-          protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
-    }
-  });
-  ASSERT_OK(receive_write_result());
-  ASSERT_OK(receive_write_result());
-  const auto values = execute_query(0, "SELECT to_json(l) FROM lists", ConsistencyLevel::all);
-  ASSERT_OK(values);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*values, ElementsAre("[1, 2]")), "[2, 1]");
+  for (const bool has_client_timestamps : {false, true}) {
+    const std::string row = fmt::format(" WHERE k = {:d}", has_client_timestamps);
+    const auto format_append = [&](int element) {
+      return fmt::format("UPDATE ks.lists SET l = l + [{}]{}", element, row);
+    };
+    const std::string texts[] = {
+        fmt::format("BEGIN BATCH {}; {}; {} APPLY BATCH{}", format_append(1), format_append(2),
+                    format_append(3), std::string(5_KiB, ' ')),
+        format_append(4) + std::string(20_KiB, ' '), format_append(5)};
+    run_on_client([&] {
+      Timestamp timestamp = get_wall_microseconds();
+      for (const std::string& text : texts) {
+        protocol::QueryRequest request{text, {.consistency = ConsistencyLevel::quorum}};
+        if (has_client_timestamps) request.parameters.default_timestamp = timestamp++;
+        protocol::append_request_frame(socket_.get_output(), kWriteStream, request);
+      }
+    });
+    for (size_t index = 0; index < std::size(texts); ++index) ASSERT_OK(receive_write_result());
+    const auto values =
+        execute_query(0, "SELECT to_json(l) FROM lists" + row, ConsistencyLevel::all);
+    ASSERT_OK(values);
+    EXPECT_THAT(*values, ElementsAre("[1, 2, 3, 4, 5]")) << row;
+  }
 }
 
 // A known issue: no node can tell this from a write that was sent when the window opened.
