@@ -29,6 +29,12 @@ Node.js must give a renamed field an explicit null. A Python application must pr
 after an `ADD`, even if it does not use the field.
 
 **Limit.** A Python driver with the current type encodes an absent attribute as null. An object that has the old name then gives the same bytes as one
-with an explicit null, as a misspelt name does, so no server can refuse it.
+with an explicit null, as a misspelt name does, so no server can refuse it. `test_python_object_with_the_earlier_field_name_stores_no_null` is an expected failure.
+
+**Null for undefined.** An independent model that tested clients showed that Node.js with `useUndefinedAsUnset: false` sends null in a repeated batch, which was stored.
+For 20 s after Unprepared, a batch entry with the same values is now refused if a renamed field is null, so a real null has to wait that long.
+Recognizing the repetition by its client timestamp failed: the driver gives it a new one.
+That applies only to a connection that is older than the table's last change. On a newer one, the batch equals that of a client which started after the `RENAME` and means null,
+and refusing it would fail the first batches of every such client for ever. `MarkerRefreshTest.KnownIssueRepeatedBatchOnANewConnectionStoresNull` is an expected failure.
 
 **Tests.** `MarkerRefreshTest.*` and `tests/drivers/test_user_types.py`.

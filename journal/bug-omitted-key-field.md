@@ -32,4 +32,7 @@ so it is now written first and the other afterwards, without the log. Reading fi
 **Open.** The token bound of a key moves when its legacy rows are deleted. Both partitions then have the same tombstone, whichever had the rows, so
 nothing tells at which token the client saw them. The wider bound, or an error, would break paging over normalized keys, where it is right today.
 
+An independent model that tested clients also showed that a `RENAME` of the omitted field makes legacy rows unreachable by key: the request is refused for its undefined field.
+An object with the field's earlier name has the same bytes, so accepting them would read or delete another partition. `MarkerRefreshTest.KnownIssueRenameMakesALegacyKeyUnreachable` is an expected failure.
+
 **Tests.** `LegacyKeyTest.*`, `LegacyTokenTest.*` and `test_omitted_key_field_of_nodejs_is_null`.

@@ -1,5 +1,6 @@
 #include "cql/marker_refresh.h"
 
+#include "base/checksum.h"
 #include "cql/prepared_statement.h"
 #include "cql/statement_id.h"
 #include "model/cql_value.h"
@@ -11,6 +12,17 @@ constexpr size_t kMaxStatementCount = 2048;
 // Requests with the earlier types may follow the first PREPARE, until its response arrives. The
 // Node.js driver sends the second one only after that.
 constexpr uint8_t kNodejsPrepareCount = 2;
+// Longer than the Node.js driver's default timeout for the PREPARE that precedes a repetition.
+constexpr Duration kMaxRepetitionDelay = 20s;
+// Beyond this, every batch entry counts as a repetition.
+constexpr size_t kMaxEntryHashCount = 4096;
+
+// A repeated batch has a new timestamp, so only its values identify it.
+uint64_t hash_entry_values(std::span<const Value> values) {
+  uint64_t hash = 0;
+  for (const Value& value : values) hash = compute_hash(value.get_bytes(), hash);
+  return hash;
+}
 
 std::unexpected<Error> make_refresh_error() {
   return make_error(ErrorCode::unprepared, "a user type of the statement has changed");
@@ -18,8 +30,9 @@ std::unexpected<Error> make_refresh_error() {
 
 // Returns the name of a field of the valid `value` that is undefined, and has another name in
 // `earlier_type`. The object may have had its value under the name that the driver did not use.
+// With `useUndefinedAsUnset: false` an undefined field is null, which `includes_nulls` covers.
 const std::string* find_undefined_renamed_field(const CqlType& type, const CqlType& earlier_type,
-                                                Bytes value) {
+                                                Bytes value, bool includes_nulls) {
   if (type.kind != earlier_type.kind || !type.contains_kind(TypeKind::user_type)) return nullptr;
   ByteReader reader(value);
   if (type.is_collection()) reader.read_big_endian<int32_t>();
@@ -27,13 +40,14 @@ const std::string* find_undefined_renamed_field(const CqlType& type, const CqlTy
     const size_t index = count % type.parameters.size();
     if (index >= earlier_type.parameters.size()) break;
     const auto size = reader.read_big_endian<int32_t>();
-    if (size < -1 && type.kind == TypeKind::user_type &&
+    if (size < (includes_nulls ? 0 : -1) && type.kind == TypeKind::user_type &&
         type.field_names[index] != earlier_type.field_names[index]) {
       return &type.field_names[index];
     }
     if (size <= 0) continue;
-    if (const std::string* name = find_undefined_renamed_field(
-            type.parameters[index], earlier_type.parameters[index], reader.read_bytes(size))) {
+    if (const std::string* name =
+            find_undefined_renamed_field(type.parameters[index], earlier_type.parameters[index],
+                                         reader.read_bytes(size), includes_nulls)) {
       return name;
     }
   }
@@ -42,8 +56,8 @@ const std::string* find_undefined_renamed_field(const CqlType& type, const CqlTy
 
 // These drivers encode every field that they know.
 Result<> check_has_all_fields(std::span<const BindMarker> markers, std::span<const Value> values,
-                              std::string_view remedy,
-                              std::span<const CqlType> earlier_types = {}) {
+                              std::string_view remedy, std::span<const CqlType> earlier_types = {},
+                              bool is_null_ambiguous = false) {
   for (size_t index = 0; index < std::min(markers.size(), values.size()); ++index) {
     const CqlType& type = markers[index].type;
     const Bytes value = values[index].get_bytes();
@@ -55,11 +69,20 @@ Result<> check_has_all_fields(std::span<const BindMarker> markers, std::span<con
           markers[index].name, remedy);
     }
     if (index >= earlier_types.size()) continue;
-    if (const std::string* name = find_undefined_renamed_field(type, earlier_types[index], value)) {
+    if (const std::string* name =
+            find_undefined_renamed_field(type, earlier_types[index], value, false)) {
       return make_invalid_error(
           "bind marker {} leaves the renamed field {} undefined; give that name a value or null, "
           "and send the request again",
           markers[index].name, *name);
+    }
+    if (!is_null_ambiguous) continue;
+    if (const std::string* name =
+            find_undefined_renamed_field(type, earlier_types[index], value, true)) {
+      return make_invalid_error(
+          "bind marker {} may have been encoded before its null field {} was renamed; send the "
+          "request again, after {} s if the field is meant to be null",
+          markers[index].name, *name, kMaxRepetitionDelay / 1s);
     }
   }
   return {};
@@ -67,7 +90,8 @@ Result<> check_has_all_fields(std::span<const BindMarker> markers, std::span<con
 
 }  // namespace
 
-MarkerRefresh::MarkerRefresh(std::string_view driver_name) {
+MarkerRefresh::MarkerRefresh(std::string_view driver_name, uint64_t schema_change_count)
+    : initial_change_count_(schema_change_count) {
   const StatementIdKind kind = select_statement_id_kind(driver_name);
   if (kind == StatementIdKind::pinned) driver_ = Driver::nodejs;
   if (kind == StatementIdKind::named) driver_ = Driver::scylla_python;
@@ -86,7 +110,7 @@ MarkerRefresh::Progress& MarkerRefresh::get_progress(const PreparedStatement& st
 }
 
 Result<> MarkerRefresh::check_values(const PreparedStatement& statement,
-                                     std::span<const Value> values) {
+                                     std::span<const Value> values, bool is_batch_entry) {
   if (!is_tracked(statement)) [[likely]]
     return {};
   if (driver_ != Driver::nodejs) return check_python_values(statement, values);
@@ -96,10 +120,33 @@ Result<> MarkerRefresh::check_values(const PreparedStatement& statement,
   } else if (progress.prepare_count == kNodejsPrepareCount) {
     // It repeats a BATCH with the earlier types.
     return check_has_all_fields(statement.plan->markers, values, "send the request again",
-                                statement.earlier_marker_types);
+                                statement.earlier_marker_types,
+                                is_batch_entry && may_be_outdated(statement, values));
   }
   progress.is_prepare_requested = true;
   return make_refresh_error();
+}
+
+void MarkerRefresh::record_unprepared_batch(const protocol::BatchRequest& batch) {
+  if (driver_ != Driver::nodejs) return;
+  if (get_cached_time() >= repetition_deadline_) unprepared_entry_hashes_.clear();
+  repetition_deadline_ = get_cached_time() + kMaxRepetitionDelay;
+  for (const protocol::BatchEntry& entry : batch.entries) {
+    if (unprepared_entry_hashes_.size() == kMaxEntryHashCount) break;
+    unprepared_entry_hashes_.insert(hash_entry_values(entry.values));
+  }
+}
+
+// Every new connection repeats its first batches, so this is false unless the connection existed at
+// the change. Otherwise a null would fail after each start of the client.
+bool MarkerRefresh::may_be_outdated(const PreparedStatement& statement,
+                                    std::span<const Value> values) const {
+  return get_cached_time() < repetition_deadline_ &&
+         (unprepared_entry_hashes_.size() == kMaxEntryHashCount ||
+          unprepared_entry_hashes_.contains(hash_entry_values(values))) &&
+         std::ranges::any_of(
+             statement.plan->tables,
+             [&](const auto& table) { return table->version > initial_change_count_; });
 }
 
 // A RENAME changes the statement id of these drivers.

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 
 #include "base/result.h"
-#include "protocol/notation.h"
+#include "protocol/request.h"
+#include "runtime/clock.h"
 
 namespace widecore::cql {
 
@@ -16,14 +18,16 @@ struct PreparedStatement;
 // drivers replace those names after an Unprepared error, and at no other time; one never does.
 class MarkerRefresh {
  public:
-  // `driver_name` is that of the STARTUP message.
-  explicit MarkerRefresh(std::string_view driver_name = {});
+  // `driver_name` is that of the STARTUP message, and `schema_change_count` is from that time.
+  explicit MarkerRefresh(std::string_view driver_name = {}, uint64_t schema_change_count = 0);
 
   // Errors: unprepared: the client may have earlier marker types.
   //         invalid_argument: `values` may have lost a field that was added or renamed.
-  Result<> check_values(const PreparedStatement& statement,
-                        std::span<const protocol::Value> values);
+  Result<> check_values(const PreparedStatement& statement, std::span<const protocol::Value> values,
+                        bool is_batch_entry);
   void record_prepare(const PreparedStatement& statement);
+  // Call when `batch` is answered with Unprepared.
+  void record_unprepared_batch(const protocol::BatchRequest& batch);
 
  private:
   enum class Driver : uint8_t { other, nodejs, scylla_python, cassandra_python };
@@ -36,9 +40,16 @@ class MarkerRefresh {
   bool is_tracked(const PreparedStatement& statement) const;
   Result<> check_python_values(const PreparedStatement& statement,
                                std::span<const protocol::Value> values);
+  // Whether a batch entry may have been encoded before a change of a table of `statement`.
+  bool may_be_outdated(const PreparedStatement& statement,
+                       std::span<const protocol::Value> values) const;
   Progress& get_progress(const PreparedStatement& statement);
 
   Driver driver_ = Driver::other;
+  uint64_t initial_change_count_;
+  // The entries of the batches that got Unprepared, which the driver may repeat until the deadline.
+  std::set<uint64_t> unprepared_entry_hashes_;
+  MonotonicTime repetition_deadline_ = MonotonicTime::min();
   std::map<std::string, Progress, std::less<>> progress_by_statement_id_;
 };
 

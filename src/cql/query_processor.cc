@@ -233,17 +233,18 @@ Result<StatementPointer> QueryProcessor::find_statement(Session& session,
                                    response);
 }
 
-Result<StatementPointer> QueryProcessor::find_executable_statement(Session& session, Bytes id,
-                                                                   std::span<const Value> values,
-                                                                   Response& response) {
+Result<StatementPointer> QueryProcessor::find_executable_statement(
+    Session& session, Bytes id, std::span<const Value> values, Response& response,
+    const protocol::BatchRequest* batch) {
   StatementPointer statement = statements_->find_statement(id);
   if (statement != nullptr && has_id_of_kind(*statement, session.statement_id_kind)) [[likely]] {
-    Result<> status = session.marker_refresh.check_values(*statement, values);
+    Result<> status = session.marker_refresh.check_values(*statement, values, batch != nullptr);
     if (status) [[likely]]
       return statement;
     if (status.error().code != ErrorCode::unprepared) return std::unexpected(status.error());
   }
   unknown_statement_count_.increment();
+  if (batch != nullptr) session.marker_refresh.record_unprepared_batch(*batch);
   return make_unprepared_error(session, id, response);
 }
 
@@ -340,8 +341,9 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
     const protocol::BatchEntry& entry = request.entries[index];
     if (!entry.is_prepared) continue;
     CO_RETURN_IF_ERROR(check_superseded_id(*statements_, session, entry.statement));
-    CO_ASSIGN_OR_RETURN(statements[index], find_executable_statement(session, entry.statement,
-                                                                     entry.values, response));
+    CO_ASSIGN_OR_RETURN(
+        statements[index],
+        find_executable_statement(session, entry.statement, entry.values, response, &request));
     CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements[index]->plan));
   }
   co_return co_await execute_batch_request(

@@ -103,7 +103,8 @@ class QueryProcessor {
  private:
   // Errors: unprepared; those of MarkerRefresh::check_values().
   Result<std::shared_ptr<const PreparedStatement>> find_executable_statement(
-      Session& session, Bytes id, std::span<const protocol::Value> values, Response& response);
+      Session& session, Bytes id, std::span<const protocol::Value> values, Response& response,
+      const protocol::BatchRequest* batch = nullptr);
   // The same, after it begins `response`.
   Result<std::shared_ptr<const PreparedStatement>> find_statement(
       Session& session, const protocol::ExecuteRequest& request, Response& response);

@@ -51,6 +51,18 @@ def test_running_client_writes_a_new_field(
             assert rows == [(number, number)]
 
 
+def test_nodejs_batch_that_encodes_undefined_as_null_loses_no_renamed_field(
+    cluster: LocalCluster, schema_session: Session
+) -> None:
+    schema_session.execute(CREATE_TABLE)
+    with run_client("nodejs", cluster.nodes[0], "null") as client:
+        assert client.run_command(f"batch 0 {WRITE_POINT}") == "ok"
+        schema_session.execute(RENAME_FIELD)
+        assert "send the request again" in client.run_command(f"batch 1 {WRITE_POINT}")
+        assert client.run_command(f"batch 1 {WRITE_POINT}") == "ok"
+    assert select_rows(schema_session, "SELECT position.y FROM t") == [(1,)]
+
+
 def test_nodejs_write_with_the_earlier_field_name_is_refused(
     cluster: LocalCluster, schema_session: Session
 ) -> None:

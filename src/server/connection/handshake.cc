@@ -26,7 +26,8 @@ Result<> Handshake::handle_message(const protocol::FrameHeader& header, Bytes me
   ASSIGN_OR_RETURN(startup_options_, protocol::decode_startup(message));
   session_.client_clock.connect_time = get_wall_microseconds();
   session_.statement_id_kind = cql::select_statement_id_kind(startup_options_.driver_name);
-  session_.marker_refresh = cql::MarkerRefresh(startup_options_.driver_name);
+  session_.marker_refresh = cql::MarkerRefresh(startup_options_.driver_name,
+                                               cluster_.get_metadata()->get_schema().change_count);
   if (authenticator_ != nullptr) {
     phase_ = Phase::awaiting_credentials;
     protocol::append_authenticate_frame(socket_.get_output(), header.stream);

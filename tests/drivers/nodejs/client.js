@@ -1,4 +1,5 @@
 // The commands of client_program.py. The command "batch" is "point" in a batch.
+// The second argument "null" makes the driver encode an undefined field as null.
 const readline = require('node:readline');
 const { Client, types } = require('cassandra-driver');
 
@@ -6,6 +7,7 @@ const client = new Client({
   contactPoints: [process.argv[2]],
   localDataCenter: 'datacenter1',
   keyspace: 'drivers',
+  encoding: { useUndefinedAsUnset: process.argv[3] !== 'null' },
   queryOptions: { prepare: true, consistency: types.consistencies.quorum, fetchSize: 3 },
 });
 

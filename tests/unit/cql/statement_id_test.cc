@@ -91,6 +91,14 @@ TEST_F(StatementIdTest, OutlastsCompatibleChanges) {
       keeps_id("SELECT * FROM t", {"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"}));
 }
 
+// A known issue: every word of the text counts as a column name.
+TEST_F(StatementIdTest, KnownIssueChangesWithAColumnThatIsNamedLikeAKeyword) {
+  execute_statements({"ALTER TABLE t ADD ttl int"});
+  const bool is_id_kept = keeps_id("UPDATE t USING TTL ? SET score = 1 WHERE k = 1",
+                                   {"ALTER TABLE t DROP ttl", "ALTER TABLE t ADD ttl bigint"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_id_kept), "is_id_kept");
+}
+
 TEST_F(StatementIdTest, ChangesWithTheMeaningOfAField) {
   EXPECT_FALSE(
       keeps_id(kWritePoints, {"ALTER TYPE point RENAME x TO w", "ALTER TYPE point ADD x int"}));
@@ -210,7 +218,7 @@ class MarkerRefreshTest : public StatementIdTest {
   void connect_driver(std::string_view name) {
     session_ = {.keyspace = "test",
                 .statement_id_kind = select_statement_id_kind(name),
-                .marker_refresh = MarkerRefresh(name)};
+                .marker_refresh = MarkerRefresh(name, get_metadata()->get_schema().change_count)};
     id_ = prepare_statement(kWritePoint).statement_id;
   }
 
@@ -220,8 +228,57 @@ class MarkerRefreshTest : public StatementIdTest {
     return get_error_code(send_request(protocol::ExecuteRequest{id_, {.values = {Value(value)}}}));
   }
 
+  // Repeats a batch with null fields after Unprepared, as the Node.js driver does.
+  std::optional<ErrorCode> write_null_batch() {
+    const std::string value = encode_integer(-1) + encode_integer(-1);
+    protocol::BatchRequest batch;
+    batch.entries.push_back({true, id_, {Value(value)}});
+    while (true) {
+      const std::optional<ErrorCode> code = get_error_code(send_request(batch));
+      if (code != ErrorCode::unprepared) return code;
+      prepare_statement(kWritePoint);
+    }
+  }
+
   std::string id_;
 };
+
+TEST_F(MarkerRefreshTest, RepeatedNodejsBatchStoresNoNullInARenamedField) {
+  connect_driver("Apache Cassandra Node.js Driver");
+  EXPECT_EQ(write_null_batch(), std::nullopt);
+  execute_statements({"ALTER TYPE point RENAME x TO w"});
+  EXPECT_EQ(write_null_batch(), ErrorCode::invalid_argument);
+  simulation_.run_for(20s);
+  EXPECT_EQ(write_null_batch(), std::nullopt);
+}
+
+// A known issue: a client that started after the RENAME sends the same for an explicit null.
+TEST_F(MarkerRefreshTest, KnownIssueRepeatedBatchOnANewConnectionStoresNull) {
+  execute_statements({"ALTER TYPE point RENAME x TO w"});
+  connect_driver("Apache Cassandra Node.js Driver");
+  const bool is_stored = !write_null_batch();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stored), "is_stored");
+}
+
+// A known issue: an object with the earlier field name has the same encoding as the legacy key.
+TEST_F(MarkerRefreshTest, KnownIssueRenameMakesALegacyKeyUnreachable) {
+  execute_statements({"CREATE TABLE u (k frozen<point> PRIMARY KEY)"});
+  connect_driver("Apache Cassandra Node.js Driver");
+  const std::string legacy_key = encode_integer(-2) + encode_integer(-1);
+  const auto delete_partition = [&] {
+    std::optional<ErrorCode> code = ErrorCode::unprepared;
+    while (code == ErrorCode::unprepared) {
+      const std::string id = prepare_statement("DELETE FROM u WHERE k = ?").statement_id;
+      code = get_error_code(
+          send_request(protocol::ExecuteRequest{id, {.values = {Value(legacy_key)}}}));
+    }
+    return code;
+  };
+  ASSERT_EQ(delete_partition(), std::nullopt);
+  execute_statements({"ALTER TYPE point RENAME x TO w"});
+  const bool is_deleted = !delete_partition();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
+}
 
 TEST_F(MarkerRefreshTest, NodejsWritesOnlyAfterItHasLoadedTheCurrentType) {
   constexpr std::string_view kDriverName = "Apache Cassandra Node.js Driver";
