@@ -17,4 +17,4 @@ old nodes would still purge their other ranges by a fast time.
 **Tests.** `test_old_peers_outvote_the_fast_clock_of_an_upgraded_node`; `test_corrected_clocks_of_old_peers_stop_no_write` covers the opposite case.
 
 **A defect of the first fix.** Its three calls to an old peer shared one deadline of 500 ms. A node whose old peers were all over 167 ms away therefore never compared
-its clock, and refused all writes. An independent model that tested upgrades found this. Each call now has its own deadline. That was checked on real processes behind a delaying proxy; the suite has no test of it.
+its clock, and refused all writes. An independent model that tested upgrades found this. Each call now has its own deadline. The test is `test_upgraded_node_reads_the_clocks_of_distant_old_peers`.

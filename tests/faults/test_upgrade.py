@@ -9,6 +9,8 @@ from cassandra.cluster import Session
 from cassandra.protocol import IsBootstrappingErrorMessage
 from cassandra.query import SimpleStatement
 
+from faults.injection import list_links_between
+from faults.link_delay import delay_links
 from faults.scenario import Scenario
 from harness.cluster import (
     ClusterOptions,
@@ -115,6 +117,26 @@ def test_old_peers_outvote_the_fast_clock_of_an_upgraded_node(
         )
         with pytest.raises(IsBootstrappingErrorMessage, match="not within purge_margin_s"):
             cluster.open_session(node).execute(statement)
+
+
+@pytest.mark.usefixtures("private_namespaces")
+def test_upgraded_node_reads_the_clocks_of_distant_old_peers(tmp_path: Path) -> None:
+    """An old peer takes three round trips of 200 ms, and a clock query has 500 ms."""
+    with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
+        node, *peers = cluster.nodes
+        session = cluster.open_session(node)
+        create_keyspace(session, "ks")
+        session.execute("CREATE TABLE t (k int PRIMARY KEY)")
+        cluster.close_sessions()
+        cluster.stop_node_safely(node)
+        with delay_links(list_links_between([node], peers), delay_s=0.1):
+            cluster.start_node(node)
+            wait_until(
+                lambda: "compared its clock" not in str(node.run_admin_command("status")),
+                "the node has read a peer's clock",
+            )
+            node.wait_until_recovered()
+            cluster.open_session(node).execute("INSERT INTO ks.t (k) VALUES (1)")
 
 
 def test_old_witness_that_has_restarted_verifies_no_disk(tmp_path: Path) -> None:
