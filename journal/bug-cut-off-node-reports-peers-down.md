@@ -16,3 +16,7 @@
 A stop that a peer has announced is now always reported and never retracted. Unreachable peers are reported when the majority returns, so after a
 partition a peer that reconnects later than the others gets a `DOWN` before its `UP`. Tests: `ClientAvailabilityTest.StoppedNodeStaysReportedAsDownInAMinority`,
 `ClientAvailabilityTest.UnreachablePeerIsReportedAsDownWhenTheMajorityReturns`.
+
+**Second regression,** found by a model that tested the fixes. When the second of four nodes was lost, drivers got `UP` for the first, however long it had been dead. A node that is cut off keeps losing peers, so
+a report is now final after 30 s without a further loss. Within that time, two failures equal the start of an even split, and the first is still retracted.
+Test: `FourNodeClientTest.DeadNodeStaysReportedAsDownAfterASecondFailure`.

@@ -13,6 +13,8 @@ using cluster::ClusterMetadata;
 using cluster::Liveness;
 using protocol::NodeChangeType;
 
+constexpr Duration kLossConfirmationDelay = 30s;
+
 protocol::NodeChange make_node_change(NodeChangeType type, const cluster::NodeInfo& node) {
   return {type, std::string(node.client_address.ip.view()), node.client_address.port};
 }
@@ -50,6 +52,11 @@ class StatusPublisher {
 
   void operator()(NodeId node, Liveness old_liveness, Liveness new_liveness) {
     if (new_liveness == old_liveness) return;
+    // A node that is cut off keeps losing peers, so these were down for the whole majority.
+    if (get_monotonic_time() >= last_loss_time_ + kLossConfirmationDelay) {
+      std::erase_if(is_reported_by_lost_peer_, [](const auto& entry) { return entry.second; });
+    }
+    if (new_liveness == Liveness::down) last_loss_time_ = get_monotonic_time();
     if (new_liveness == Liveness::serving) {
       is_reported_by_lost_peer_.erase(node);
       publish_status(NodeChangeType::up, node);
@@ -89,6 +96,7 @@ class StatusPublisher {
   CqlServer& server_;
   // For each peer that became unreachable while it served: whether its last event was DOWN.
   std::map<NodeId, bool> is_reported_by_lost_peer_;
+  MonotonicTime last_loss_time_;
 };
 
 }  // namespace

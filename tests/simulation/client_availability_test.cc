@@ -289,6 +289,16 @@ TEST_F(FourNodeClientTest, EvenSplitLeavesNoPeerReportedAsDown) {
   EXPECT_THAT(down_addresses, testing::IsEmpty());
 }
 
+TEST_F(FourNodeClientTest, DeadNodeStaysReportedAsDownAfterASecondFailure) {
+  const auto connection = track_down_addresses(3);
+  for (const size_t node : {0, 1}) {
+    cluster.get_machine(node).cut_power();
+    simulation.run_for(1min);
+    EXPECT_THAT(down_addresses,
+                testing::ElementsAre(std::string(cluster.get_machine(0).get_address().view())));
+  }
+}
+
 TEST_F(FourNodeClientTest, ForwardsPastAReplicaThatReachesNoOther) {
   create_table();
   for (const size_t peer : {0, 2}) {
