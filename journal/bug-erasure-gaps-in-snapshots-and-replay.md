@@ -25,7 +25,12 @@ The second case is open, and so is one that a later tester found: the snapshot o
 A tombstone must stay in a snapshot, because that of a lagging node may hold the rows that it covers, and may have been copied elsewhere. The lagging node's files are those of a run without the deletion,
 and nothing is replayed to a dropped table. Only a repair between snapshots would remove the values; it was not built. The snapshots expire after a day by default, and the manual says which to delete earlier.
 
+That tester also found dropped columns in an automatic snapshot that was copied to another filesystem, and values that an unfinished logged batch wrote back after the erasure.
+The copy now omits those columns. The erasure first completes the stored batches, for which it needs all replicas of the keyspaces that have had one.
+
 ## Tests
+
+`test_snapshot_on_another_filesystem_has_no_dropped_column` and `StorageCommandTest.ErasureCoversAnUnfinishedLoggedBatch`.
 
 In `test_erasure.py`: `test_erasure_covers_the_snapshot_of_a_later_truncate`, `test_erasure_reports_a_snapshot_with_a_corrupt_manifest` and `test_new_core_count_of_a_peer_returns_no_erased_value`.
 Expected failures: `test_erasure_removes_a_purged_key_from_a_later_snapshot` and `StorageCommandTest.KnownIssue*`.

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -108,6 +109,26 @@ def test_erasure_covers_the_snapshot_of_a_later_truncate(
     node.wait_for_snapshots(1)
     node.run_admin_command("erase-deleted-data")
     assert find_files_with_secret(cluster) == []
+
+
+def test_snapshot_on_another_filesystem_has_no_dropped_column(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1))
+    [node] = cluster.nodes
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute("CREATE TABLE users (id int PRIMARY KEY, value blob) WITH compression = {}")
+    session.execute(f"INSERT INTO users (id, value) VALUES (0, 0x{SECRET.hex()})")
+    node.run_admin_command("flush")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        (node.data_directory / "snapshots").symlink_to(directory)
+        session.execute("ALTER TABLE users DROP value")
+        session.execute("TRUNCATE users")
+        [name] = node.wait_for_snapshots(1)
+        node.run_admin_command("erase-deleted-data")
+        contents = Path(directory, name, "core0.data").read_bytes()
+    assert contents and SECRET not in contents
 
 
 def test_erasure_reports_a_snapshot_with_a_corrupt_manifest(

@@ -53,6 +53,20 @@ def test_copy_resumes_under_dual_writes(
     check_live_migration(session, target, tmp_path)
 
 
+def test_copy_starts_again_after_a_truncate_of_the_target(session: Session, tmp_path: Path) -> None:
+    create_tables(session, "v int")
+    for p in range(20):
+        session.execute(f"INSERT INTO old (p, v) VALUES ({p}, 0)")
+    # A row without values stops the copy in the last of the ranges.
+    last_key = select_rows(session, "SELECT p FROM old")[-1][0]
+    session.execute(f"DELETE v FROM old WHERE p = {last_key}")
+    assert "resumes from" in run_migrate(session, "copy", tmp_path, "--scans=1").stderr
+    assert "Resuming" in run_migrate(session, "copy", tmp_path, "--scans=1").stderr
+    session.execute("TRUNCATE new")
+    assert run_migrate(session, "copy", tmp_path, "--key-only-ttl=0").returncode == 0
+    assert select_rows(session, "SELECT * FROM new") == select_rows(session, "SELECT * FROM old")
+
+
 def test_compare_ignores_the_checkpoint_of_a_finished_run(session: Session, tmp_path: Path) -> None:
     create_tables(session, "v int")
     for p in range(2):

@@ -49,7 +49,7 @@ Task<Result<>> run_with_sessions(std::string_view name, Operation operation,
   std::string identity = std::string(name) + source_layout.id + target_layout.id;
   if (options.ignores_timestamps) identity += "--ignore-timestamps";
   if (options.collection_timestamp) identity += std::to_string(*options.collection_timestamp);
-  migrate::RingTraversal traversal(options, std::move(identity));
+  migrate::RingTraversal traversal(options, std::move(identity), source, target);
   co_return co_await operation({options, source, target, target_session, target_layout, traversal});
 }
 

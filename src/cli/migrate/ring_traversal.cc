@@ -15,6 +15,8 @@ constexpr Duration kCheckpointInterval = 1s;
 // The delay doubles with each failure that follows no progress.
 constexpr Duration kFirstRetryDelay = 250ms;
 constexpr int kMaxRetryCount = 8;
+// A value with a shorter TTL may expire in the target first.
+constexpr int32_t kMinSampleTtlSeconds = 60;
 
 // Range I is (get_range_bound(I), get_range_bound(I + 1)].
 Token get_range_bound(size_t index) {
@@ -49,9 +51,38 @@ Task<Result<>> RingTraversal::load_checkpoint() {
   }
   // A crash has left the file of a finished run. Resuming would succeed without reading a row.
   if (saved->completed_tokens == last_tokens) co_return {};
+  for (size_t index = 0; index < kRangeCount; ++index) {
+    const ScanCursor cursor{.after_token = get_range_bound(index),
+                            .last_token = saved->completed_tokens[index]};
+    if (cursor.is_at_end()) continue;
+    CO_ASSIGN_OR_RETURN(const bool is_in_target, co_await check_oldest_row_is_in_target(cursor));
+    if (is_in_target) continue;
+    fmt::print(stderr, "Starting again: the target lacks a row that {} lists as done\n", path);
+    co_return {};
+  }
   checkpoint_ = std::move(*saved);
   fmt::print(stderr, "Resuming at {:.1f}% from {}\n", compute_completed_percent(), path);
   co_return {};
+}
+
+// A TRUNCATE keeps the id of a table. The oldest row of a page is the least likely to have had a
+// dual write since.
+Task<Result<bool>> RingTraversal::check_oldest_row_is_in_target(ScanCursor cursor) {
+  CO_ASSIGN_OR_RETURN(std::vector<Row> rows, co_await source_.read_page(cursor));
+  std::erase_if(rows, [](const Row& row) {
+    return std::ranges::all_of(row.values, [](const TimedValue& value) {
+      return value.ttl != 0 && value.ttl < kMinSampleTtlSeconds;
+    });
+  });
+  if (rows.empty()) co_return true;
+  const Row& oldest = *std::ranges::min_element(rows, {}, [](const Row& row) {
+    return std::ranges::max_element(row.values, {}, &TimedValue::timestamp)->timestamp;
+  });
+  CO_ASSIGN_OR_RETURN(const std::optional<Row> copy, co_await target_.read_row(oldest.key));
+  if (copy) co_return true;
+  // It may just have been deleted in both.
+  CO_ASSIGN_OR_RETURN(const std::optional<Row> original, co_await source_.read_row(oldest.key));
+  co_return !original;
 }
 
 double RingTraversal::compute_completed_percent() const {

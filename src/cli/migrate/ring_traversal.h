@@ -16,9 +16,11 @@ class RingTraversal {
   // After a transient error it is called again with a cursor that follows `completed_token`.
   using RangeFunction = std::function<Task<Result<>>(ScanCursor cursor, Token& completed_token)>;
 
-  // A checkpoint with another `identity` is refused.
-  RingTraversal(const MigrationOptions& options, std::string identity)
-      : options_(options), checkpoint_{std::move(identity)} {}
+  // A checkpoint with another `identity` is refused, and one whose rows `target` has lost is
+  // ignored.
+  RingTraversal(const MigrationOptions& options, std::string identity, TableReader& source,
+                TableReader& target)
+      : options_(options), source_(source), target_(target), checkpoint_{std::move(identity)} {}
 
   Task<Result<>> process_ranges(RangeFunction process_range);
   // Call after each page. It waits for the rate limit, and fails once another range has failed.
@@ -33,10 +35,13 @@ class RingTraversal {
   };
 
   Task<Result<>> load_checkpoint();
+  Task<Result<bool>> check_oldest_row_is_in_target(ScanCursor cursor);
   Task<> run_worker(const RangeFunction& process_range);
   double compute_completed_percent() const;
 
   const MigrationOptions& options_;
+  TableReader& source_;
+  TableReader& target_;
   Checkpoint checkpoint_;
   size_t next_range_index_ = 0;
   uint64_t row_count_ = 0;

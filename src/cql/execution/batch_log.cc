@@ -492,6 +492,24 @@ Task<Result<>> BatchLog::replay_table(const TableSchema& table, ByteBuffer range
   co_return status;
 }
 
+Task<Result<>> BatchLog::complete_stored_batches() {
+  const auto metadata = cluster_.get_metadata();
+  ByteBuffer ranges;
+  append_time_range(ranges, 0);
+  for (const auto& table : list_batch_logs(metadata->get_schema())) {
+    const auto replica_map = metadata->find_replica_map(table->keyspace);
+    for (int bucket = 0; bucket < kBucketCount; ++bucket) {
+      RowKey row{table->keyspace, table->table_id, make_bucket_key(bucket)};
+      const auto replicas = replica_map->get_replicas(compute_token(row.bucket_key));
+      if (replicas.empty()) continue;
+      replication::RequestOptions options;
+      require_replicas(options, replicas);
+      CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), *replica_map, ranges, options));
+    }
+  }
+  co_return Result<>();
+}
+
 Task<> BatchLog::replay_periodically() {
   cluster::Epoch topology_epoch = 0;
   int64_t pass_time = 0;

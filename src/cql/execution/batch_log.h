@@ -74,6 +74,9 @@ class BatchLog {
                                    replication::RequestOptions options);
   // Call once all mutations are acknowledged. A failure only causes a needless replay.
   Task<Result<>> delete_record(Record record);
+  // Applies and deletes the batches that are stored now, also those whose replay is not due yet.
+  // Errors: those of Coordinator::read() and write().
+  Task<Result<>> complete_stored_batches();
 
  private:
   struct StoredMutation;

@@ -26,7 +26,11 @@ Task<Result<Json>> describe_coverage(Node& node, const TableList& tables) {
   Json entries = Json::array();
   bool is_complete = true;
   for (const auto& table : tables) {
-    for (const RestoreCoverage& coverage : co_await compute_coverage(collected.receipts, *table)) {
+    for (RestoreCoverage& coverage : co_await compute_coverage(collected.receipts, *table)) {
+      // Such a node may have restored an outdated snapshot.
+      if (!collected.unanswered_nodes.empty()) {
+        coverage.state = std::min(coverage.state, RestoreCoverage::State::incomplete);
+      }
       is_complete &= coverage.state == RestoreCoverage::State::complete;
       entries.push_back({{"table", format_table_name(*table)},
                          {"state", kStateNames.at(std::to_underlying(coverage.state))},
@@ -111,8 +115,10 @@ std::string format_table_coverage(const Json& entry) {
 std::string format_coverage(const Json& result) {
   std::string text;
   for (const Json& entry : result.at("tables")) text += format_table_coverage(entry);
-  return text + format_names("Not counted: any restores by these nodes, which did not answer",
-                             result.at("unanswered_nodes"));
+  return text +
+         format_names(
+             "No table is complete without the restores of these nodes, which did not answer",
+             result.at("unanswered_nodes"));
 }
 
 Task<Result<Json>> execute_restore(AdminCall& call) {

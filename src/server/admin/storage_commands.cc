@@ -1,4 +1,6 @@
 #include "convergence/topology/topology_service.h"
+#include "cql/execution/batch_log.h"
+#include "cql/query_processor.h"
 #include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
 #include "server/backup/erasure_notice.h"
@@ -52,9 +54,20 @@ Task<Result<Json>> run_on_all_stores(AdminCall& call, StoreOperation operation) 
                  {"lost_span_count", lost_span_count}};
 }
 
+// The record of an unfinished batch has its values, and a later replay would store them again.
+Task<Result<>> complete_logged_batches(Node& node) {
+  const Result<> result =
+      co_await node.get_services().query_processor->get_batch_log().complete_stored_batches();
+  if (result) co_return result;
+  co_return make_error(result.error().code,
+                       "nothing was erased, because the logged batches could not be completed: {}",
+                       result.error().message);
+}
+
 // No deletion reaches the rows of a range that the node no longer replicates.
 Task<Result<Json>> execute_erase(AdminCall& call) {
   CO_RETURN_IF_ERROR(co_await call.node.get_services().topology->discard_foreign_data());
+  CO_RETURN_IF_ERROR(co_await complete_logged_batches(call.node));
   CO_RETURN_IF_ERROR(co_await announce_erasure(call.node));
   CO_ASSIGN_OR_RETURN(Json result, co_await run_on_all_stores(call, &Store::erase_deleted_data));
   CO_RETURN_IF_ERROR(co_await merge_linked_snapshots(call.node));

@@ -203,6 +203,11 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
   for (const Contribution& each : contributions) {
     const auto earlier = restored.find(each.origin->node_id);
     if (each.is_restored) {
+      // A corrupt copy of a snapshot takes nothing from the restore of an intact one.
+      if (earlier != restored.end() && earlier->second.origin->is_intact &&
+          earlier->second.origin->start_microseconds == each.origin->start_microseconds) {
+        continue;
+      }
       restored.insert_or_assign(each.origin->node_id, each);
     } else if (earlier != restored.end() &&
                earlier->second.origin->start_microseconds < each.origin->start_microseconds) {

@@ -17,6 +17,7 @@ using Receipts = std::vector<RestoreReceipt>;
 
 constexpr RecordFormat kFormat{"WCRESTOR", 3};
 constexpr Duration kQueryTimeout = 10s;
+constexpr size_t kPeerCopyCount = 4;
 
 struct ReceiptQuery {
   static constexpr rpc::Verb kVerb{242, rpc::Lane::bulk, SchedulingClass::scan};
@@ -24,12 +25,22 @@ struct ReceiptQuery {
   WIDECORE_FIELDS()
 };
 
-uint64_t get_snapshot_id(const RestoreReceipt& receipt) {
-  return receipt.origin ? receipt.origin->compute_snapshot_id() : 0;
+struct ReceiptCopy {
+  static constexpr rpc::Verb kVerb{244, rpc::Lane::bulk, SchedulingClass::scan};
+  using Response = std::monostate;
+
+  RestoreReceipt receipt;
+  WIDECORE_FIELDS(receipt)
+};
+
+// One copy of a snapshot may be corrupt, and another intact.
+std::pair<uint64_t, bool> get_receipt_key(const RestoreReceipt& receipt) {
+  if (!receipt.origin) return {};
+  return {receipt.origin->compute_snapshot_id(), receipt.origin->is_intact};
 }
 
 void merge_receipt(Receipts& receipts, RestoreReceipt receipt) {
-  const auto existing = std::ranges::find(receipts, get_snapshot_id(receipt), get_snapshot_id);
+  const auto existing = std::ranges::find(receipts, get_receipt_key(receipt), get_receipt_key);
   if (existing == receipts.end()) return receipts.push_back(std::move(receipt));
   for (RestoredTable& table : receipt.tables) {
     const auto earlier = std::ranges::find_if(existing->tables, [&](const RestoredTable& other) {
@@ -39,7 +50,7 @@ void merge_receipt(Receipts& receipts, RestoreReceipt receipt) {
       existing->tables.push_back(std::move(table));
     } else if (table.is_finished) {
       *earlier = std::move(table);
-      existing->origin = receipt.origin;  // The restore may have found corruption.
+      existing->origin = receipt.origin;
     }
   }
 }
@@ -48,8 +59,9 @@ void erase_dropped_targets(Receipts& receipts, const Schema& schema) {
   std::set<TableId> live_ids;
   for (const auto& table : list_tables(schema)) live_ids.insert(table->table_id);
   for (RestoreReceipt& receipt : receipts) {
-    std::erase_if(receipt.tables,
-                  [&](const auto& table) { return !live_ids.contains(table.target_id); });
+    std::erase_if(receipt.tables, [&](const auto& table) {
+      return table.target_id < schema.next_table_id && !live_ids.contains(table.target_id);
+    });
   }
   std::erase_if(receipts, [](const RestoreReceipt& receipt) { return receipt.tables.empty(); });
 }
@@ -59,6 +71,8 @@ void erase_dropped_targets(Receipts& receipts, const Schema& schema) {
 RestoreLedger::RestoreLedger(Node& node) : node_(node) {
   node.get_services().rpc->register_call_handler<ReceiptQuery>(
       [this](rpc::Endpoint, ReceiptQuery) { return load_receipts(); });
+  node.get_services().rpc->register_call_handler<ReceiptCopy>(
+      [this](rpc::Endpoint, ReceiptCopy copy) { return store_receipt(std::move(copy.receipt)); });
 }
 
 std::string RestoreLedger::get_path() const {
@@ -75,12 +89,32 @@ Task<Result<Receipts>> RestoreLedger::load_receipts() {
   co_return Receipts();
 }
 
-Task<Result<>> RestoreLedger::record_receipt(RestoreReceipt receipt) {
+Task<Result<std::monostate>> RestoreLedger::store_receipt(RestoreReceipt receipt) {
   const Semaphore::Permit permit = co_await update_mutex_.acquire();
   CO_ASSIGN_OR_RETURN(Receipts receipts, co_await load_receipts());
   merge_receipt(receipts, std::move(receipt));
   erase_dropped_targets(receipts, node_.get_services().cluster->get_metadata()->get_schema());
-  co_return co_await save_record_file(kFormat, get_path(), receipts);
+  CO_RETURN_IF_ERROR(co_await save_record_file(kFormat, get_path(), receipts));
+  co_return std::monostate();
+}
+
+// A peer that cannot store its copy, such as one of an earlier release, does not stop a restore.
+Task<Result<>> RestoreLedger::record_receipt(RestoreReceipt receipt) {
+  CO_RETURN_IF_ERROR(co_await store_receipt(receipt));
+  CoreServices& services = node_.get_services();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  const size_t node_count = metadata->get_nodes().size();
+  const ReceiptCopy copy{std::move(receipt)};
+  std::vector<Task<Result<std::monostate>>> calls;
+  for (size_t distance = 1; distance < node_count && calls.size() < kPeerCopyCount; ++distance) {
+    const cluster::NodeInfo& peer =
+        metadata->get_node((metadata->get_local_node_id() + distance) % node_count);
+    if (!peer.is_participant() || !services.cluster->is_node_up(peer.id)) continue;
+    calls.push_back(
+        services.rpc->call(peer.get_endpoint(), copy, get_monotonic_time() + kQueryTimeout));
+  }
+  std::ignore = co_await when_all(std::move(calls));
+  co_return Result<>();
 }
 
 Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
@@ -92,6 +126,8 @@ Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
   std::vector<Task<Result<Receipts>>> queries;
   for (const cluster::NodeInfo& peer : metadata->get_nodes()) {
     if (peer.id == metadata->get_local_node_id() || !peer.is_participant()) continue;
+    // It has restored nothing, and does not answer yet.
+    if (peer.state == cluster::MemberState::joining) continue;
     addresses.push_back(peer.address.ip);
     queries.push_back(services.rpc->call(peer.get_endpoint(), ReceiptQuery(),
                                          get_monotonic_time() + kQueryTimeout));

@@ -46,8 +46,8 @@ struct ClusterReceipts {
 };
 
 // Records this node's restores durably, and collects those of all nodes, since any node may restore
-// any part of a backup. A lost receipt makes a table look incomplete, never complete.
-// Ownership: core 0, until the process ends.
+// any part of a backup. Further nodes keep copies, because the receipt of an outdated snapshot must
+// outlive its node. Ownership: core 0, until the process ends.
 class RestoreLedger {
  public:
   // Starts answering the other nodes.
@@ -59,6 +59,7 @@ class RestoreLedger {
 
  private:
   std::string get_path() const;
+  Task<Result<std::monostate>> store_receipt(RestoreReceipt receipt);
   Task<Result<std::vector<RestoreReceipt>>> load_receipts();
 
   Node& node_;

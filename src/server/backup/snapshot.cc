@@ -30,6 +30,11 @@ constexpr Duration kQuarantineTimeout = 30s;
 constexpr uint64_t kRequiredSpaceFactor = 3;
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 
+ByteBuffer remove_dropped_cells(Bytes partition, const CleanupRule& rule) {
+  return rule.dropped_columns ? clean_partition(parse_partition(partition), rule)
+                              : ByteBuffer(partition);
+}
+
 // Writes the data file and the index file of the current core.
 class CoreSnapshotWriter {
  public:
@@ -69,6 +74,9 @@ class CoreSnapshotWriter {
 
   Task<Result<>> write_table(const TableSchema& table, const SnapshotOrigin& origin) {
     const TableId table_id = table.table_id;
+    // The purge gate does not know the columns of a dropped table.
+    CleanupRule rule;
+    if (origin.is_automatic()) rule.dropped_columns = convergence::list_dropped_columns(table);
     SnapshotIndexRecord index{table_id};
     SnapshotRecord record{table_id};
     size_t record_bytes = 0;
@@ -77,8 +85,12 @@ class CoreSnapshotWriter {
       CO_ASSIGN_OR_RETURN(convergence::DataChunk chunk,
                           co_await read_chunk({.table_id = table_id, .start = *start}));
       start = std::move(chunk.cut);
+      for (convergence::ChunkPartition& partition : chunk.partitions) {
+        if (rule.dropped_columns) partition.data = remove_dropped_cells(partition.data, rule);
+      }
       std::erase_if(chunk.partitions, [&](const convergence::ChunkPartition& partition) {
-        return origin.is_foreign_token(table.keyspace, partition.token);
+        return parse_partition(partition.data).is_empty() ||
+               origin.is_foreign_token(table.keyspace, partition.token);
       });
       for (const convergence::ChunkPartition& partition : chunk.partitions) {
         index.partition_hashes.emplace_back(partition.token, compute_partition_hash(partition));
@@ -279,8 +291,7 @@ Task<Result<MergedArchive>> merge_archive(const Snapshot& snapshot, size_t archi
       rule.dropped_columns = convergence::list_dropped_columns(*table);
   }
   const auto add_partition = [&](PartitionKey key, Bytes partition) -> Task<Result<>> {
-    ByteBuffer data = rule.dropped_columns ? clean_partition(parse_partition(partition), rule)
-                                           : ByteBuffer(partition);
+    ByteBuffer data = remove_dropped_cells(partition, rule);
     if (parse_partition(data).is_empty()) co_return Result<>();
     record_bytes += sizeof(Token) + key.bytes.size() + data.size();
     record.partitions.push_back({key.token, std::string(key.bytes), std::move(data)});

@@ -35,7 +35,7 @@ class BackupFixture : public testing::Test {
   const cluster::ClusterMetadata& get_metadata(size_t index = 0) const;
 
   Simulation simulation_{1};
-  const simulation::Settings settings_;
+  simulation::Settings settings_;
   simulation::TestCluster cluster_{simulation_, settings_};
 };
 

@@ -82,6 +82,30 @@ TEST_F(PurgeBetweenSnapshotsTest, RestoreOverAnEarlierBackupIsNotComplete) {
   EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr(kOutdatedMessage));
 }
 
+TEST_F(PurgeBetweenSnapshotsTest, OutdatedSnapshotCountsAfterTheLossOfItsNode) {
+  create_row();
+  ASSERT_OK(run_command(2, "snapshot", {{"name", "earlier"}}));
+  purge_row();
+  run_on_all_nodes("snapshot", {{"name", "backup"}});
+  execute_queries({"TRUNCATE ks.t"});
+  SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
+  const std::string directory = "/data/snapshots/backup";
+  for (const std::string& path : disk.list_files(directory)) {
+    cluster_.get_machine(0).get_disk().write_file(
+        "/data/snapshots/copy" + path.substr(directory.size()), *disk.read_file(path));
+  }
+  for (const size_t index : {0, 1}) ASSERT_OK(run_command(index, "restore", {{"name", "backup"}}));
+  ASSERT_OK(run_command(0, "restore", {{"name", "copy"}}));
+  ASSERT_EQ(get_command_error(0, "check-restore"), "");
+  ASSERT_OK(run_command(2, "restore", {{"name", "earlier"}}));
+  cluster_.get_machine(2).cut_power();
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr("did not answer"));
+  disk.wipe_contents();
+  start_node(2);
+  simulation_.run_for(5s);
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr(kOutdatedMessage));
+}
+
 TEST_F(PurgeBetweenSnapshotsTest, StatementWithoutItsNullIsNotComplete) {
   execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 0",
                    "INSERT INTO ks.t (k, a, b) VALUES (1, 1, 1)"});

@@ -340,6 +340,47 @@ TEST_F(FiveReplicaRestoreTest, RollbackThatIsNoticedLateRevivesNoRowOfADroppedTa
   EXPECT_EQ(select_rows("SELECT k FROM ks.t").size(), 99U);
 }
 
+TEST_F(RestoreTest, IntactCopyInAnotherTableDoesNotCompleteADamagedRestore) {
+  create_table(50, 1000);
+  execute_queries({"TRUNCATE ks.t", "CREATE TABLE ks.other (k int PRIMARY KEY, v text)"});
+  simulation_.run_for(5s);
+  SimulatedDisk& disk = cluster_.get_machine(1).get_disk();
+  const std::string directory = "/data/snapshots/dropped-ks-t-1";
+  for (const std::string& path : disk.list_files(directory)) {
+    disk.write_file("/data/snapshots/copy" + path.substr(directory.size()), *disk.read_file(path));
+    if (path.ends_with(".sst")) disk.corrupt_byte(path, 100);
+  }
+  restore_backup("dropped-ks-t-1");
+  ASSERT_OK(run_command(1, "restore", {{"name", "copy"}, {"into", "ks.other"}}));
+  EXPECT_THAT(get_command_error(0, "check-restore", {{"table", "ks.t"}}),
+              HasSubstr("every QUORUM write"));
+  ASSERT_OK(run_command(1, "restore", {{"name", "copy"}}));
+  EXPECT_EQ(get_command_error(0, "check-restore", {{"table", "ks.t"}}), "");
+}
+
+TEST_F(RestoreTest, JoiningNodeMakesNoTableIncomplete) {
+  create_table(1);
+  take_backup();
+  restore_backup();
+  const size_t new_node = cluster_.add_node({});
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return get_metadata().get_topology().is_moving_data(); }, 1min));
+  cluster_.get_machine(new_node).cut_power();
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+}
+
+TEST_F(RestoreTest, ReceiptsSurviveTheLossOfADisk) {
+  create_table(1);
+  take_backup();
+  execute_queries({"TRUNCATE ks.t"});
+  restore_backup();
+  cluster_.get_machine(2).cut_power();
+  cluster_.get_machine(2).get_disk().wipe_contents();
+  start_node(2);
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+}
+
 TEST_F(RestoreTest, CorruptSnapshotOfOneReplicaIsNotComplete) {
   create_table(50, 1000);
   execute_queries({"TRUNCATE ks.t"});

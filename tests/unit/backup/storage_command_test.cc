@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include "protocol/request.h"
+#include "simulation/framework/direct_request.h"
 #include "unit/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -94,6 +96,37 @@ TEST_F(StorageCommandTest, ErasureFailsBesideAReplicaThatIsDown) {
               testing::HasSubstr(format_ip_address(cluster_.get_machine(1).get_address())));
   start_node(1);
   EXPECT_OK(run_command(0, "erase-deleted-data"));
+}
+
+TEST_F(StorageCommandTest, ErasureCoversAnUnfinishedLoggedBatch) {
+  create_table(0);
+  const auto format_batch = [](std::string_view value) {
+    return fmt::format(
+        "BEGIN BATCH INSERT INTO ks.t (k, v) VALUES (1, '{0}') INSERT INTO ks.t (k, v) VALUES (2, "
+        "'{0}') APPLY BATCH",
+        value);
+  };
+  // A purge round would complete the batch.
+  execute_queries({format_batch("public")});
+  for (const size_t index : {0, 1, 2}) cluster_.get_machine(index).kill_process();
+  settings_.has_fast_purging = false;
+  cluster_.start_all_nodes();
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  simulation_.run_for(15s);
+  ByteBuffer frame;
+  protocol::append_request_frame(frame, 0, protocol::QueryRequest{format_batch("secret"), {}});
+  cluster_.get_client_machine().spawn_task([&]() -> Task<> {
+    co_await simulation::send_direct_request(cluster_.get_machine(0).get_address(),
+                                             std::move(frame), 1s);
+  });
+  ASSERT_TRUE(simulation_.run_until([&] { return has_secret(1); }, 1s));
+  cluster_.get_machine(0).cut_power();
+  start_node(0);
+  simulation_.run_for(2s);
+  execute_queries({"DELETE FROM ks.t WHERE k IN (1, 2)"});
+  run_on_all_nodes("erase-deleted-data");
+  simulation_.run_for(30s);
+  for (const size_t index : {0, 1, 2}) EXPECT_FALSE(has_secret(index)) << index;
 }
 
 // A known issue: no deletion is replayed to a dropped table.
