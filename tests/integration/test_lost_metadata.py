@@ -4,6 +4,9 @@ import shutil
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+from cassandra import InvalidRequest
+
 from harness.cluster import ClusterOptions, LocalCluster, Node, run_widecore, wait_until
 from harness.load import create_records_table, find_wrong_keys, write_records
 
@@ -45,6 +48,24 @@ def test_survivor_of_two_lost_disks_recovers_the_quorum(start_cluster: StartClus
     session.set_keyspace("ks")
     assert find_wrong_keys(session, range(100)) == []
     session.execute("CREATE TABLE other (key int PRIMARY KEY)")
+
+
+def test_field_after_a_recovery_needs_the_setting(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(ClusterOptions(2, 1))
+    survivor, lost_node = cluster.nodes
+    session = create_records_table(cluster.open_session(survivor), replication_factor=1)
+    session.execute("CREATE TYPE point (x int)")
+    session.execute("CREATE TABLE shapes (key int PRIMARY KEY, corner frozen<point>)")
+    cluster.close_sessions()
+    lost_node.kill_process()
+    survivor.kill_process()
+    (survivor.data_directory / "metadata/raft").unlink()
+    cluster.start_node(survivor)
+    survivor.run_admin_command("recover-metadata-quorum", "--lost-nodes", lost_node.address)
+    cluster.start_node(lost_node, "--set=allow_fields_after_recovery=true")
+    with pytest.raises(InvalidRequest, match="allow_fields_after_recovery"):
+        cluster.open_session(survivor).execute("ALTER TYPE ks.point ADD y int")
+    cluster.open_session(lost_node).execute("ALTER TYPE ks.point ADD y int")
 
 
 def test_empty_node_replaces_a_sole_replica_only_on_command(start_cluster: StartCluster) -> None:
