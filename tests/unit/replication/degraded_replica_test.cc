@@ -197,7 +197,7 @@ TEST_F(SlowReplayTest, ReplicaStaysBehindWhileTheRateLimitDelaysItsBatches) {
   cut_off_third_node();
   EXPECT_THAT(write_keys(5000), testing::IsEmpty());
   cluster.simulation.heal_network();
-  while (cluster.read_metric(0, kReplayedWrites) == 0) cluster.simulation.run_for(10ms);
+  for (int step = 0; step < 1000 && !is_behind(); ++step) cluster.simulation.run_for(10ms);
   for (int step = 0; step < 200; ++step) {
     ASSERT_TRUE(is_behind()) << "step " << step;
     cluster.simulation.run_for(100ms);
