@@ -232,6 +232,8 @@ Task<> Store::Components::run_write_loop() {
     write_stall_count.increment(memtables.is_full());
     // After a failed flush new writes are refused, and the accepted ones must not wait forever.
     while (memtables.is_full() && !flusher.get_error()) {
+      // The flush itself reports its backlog only after each full buffer.
+      const BacklogReporter backlog_reporter(SchedulingClass::flush, 1);
       co_await memtables.get_state_change().wait();
     }
     if (!log.has_full_batch()) {

@@ -1,4 +1,5 @@
 #include "storage/retired_store.h"
+#include "support/foreground_reads.h"
 #include "unit/storage/store_test_support.h"
 
 namespace widecore::storage {
@@ -46,6 +47,22 @@ TEST_F(RunWritingTest, FlushWritesTheFilesOfManyTablesConcurrently) {
   for (TableId table_id = 1; table_id <= kTableCount; ++table_id) {
     EXPECT_EQ(count_rows(make_key("key", table_id)), 1);
   }
+}
+
+TEST_F(RunWritingTest, FlushBecomesUrgentWhenTheMemtablesFillDuringIt) {
+  // The variation makes foreground requests late, which keeps the budget at its floor.
+  DiskOptions& disk_options = machine_.get_disk().get_options();
+  disk_options.min_latency = 100us;
+  disk_options.max_latency = 6ms;
+  run_task(start_foreground_reads);
+  simulation_.run_for(5s);
+  Duration max_latency{};
+  for (int index = 0; index < 200; ++index) {
+    const Duration start_time = simulation_.get_elapsed_time();
+    ASSERT_OK(write_partition(make_key(std::to_string(index)), encode_row(0, 0, 200_KiB)));
+    max_latency = std::max(max_latency, simulation_.get_elapsed_time() - start_time);
+  }
+  EXPECT_LT(max_latency, 250ms);
 }
 
 TEST_F(RunWritingTest, FilesOfAFailedCommitDoNotKeepTheDiskFull) {
