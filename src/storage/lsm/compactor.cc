@@ -26,6 +26,7 @@ constexpr Duration kGarbageEstimatePeriod = 5s;
 // Data that a step could not purge, because of older data elsewhere, is retried after this long.
 constexpr Duration kResidualRetryDelay = 10min;
 constexpr double kMinUnproductiveOutputRatio = 0.9;
+constexpr uint64_t kOversizedFileRatio = 2;  // To the target size.
 // No flush waits while the run count is below this fraction of its limit.
 constexpr size_t kUnpacedRunCountDivisor = 2;
 
@@ -390,6 +391,15 @@ Token Compactor::get_cursor(TableId table_id, MergeKind kind) const {
   return cursor == cursors_.end() ? kMinToken : cursor->second;
 }
 
+// Only a large partition makes a file oversized. Each pass would rewrite all of it, and leave the
+// bulk load at most `max_run_count` flushes meanwhile.
+bool Compactor::should_defer_merge(const RollingMerge& merge, TokenSpan span) const {
+  if (merge.part->is_observed || !has_recent_flush()) return false;
+  const auto files = merge.list_inputs().front()->get_files_from(span.first);
+  return !files.empty() && files.front().span.overlaps_span(span) &&
+         files.front().size_bytes > kOversizedFileRatio * get_target_file_size(backlog_, options_);
+}
+
 Task<Result<bool>> Compactor::advance_rolling_merges(bool only_for_lookups) {
   for (const RollingMerge& merge : std::vector(rolling_merges_)) {
     // A rolling merge that is always due must not starve a more urgent one of the standby spans.
@@ -402,6 +412,10 @@ Task<Result<bool>> Compactor::advance_rolling_merges(bool only_for_lookups) {
     const std::optional<TokenSpan> span = co_await select_rolling_span(
         merge, get_cursor(table_id, merge.kind), get_target_file_size(backlog_, options_));
     if (!span) continue;
+    if (should_defer_merge(merge, *span)) {
+      deferral_timer_.arm_at(last_flush_time_ + kBulkLoadTimeout);
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(const Token cursor,
                         co_await run_step({merge.kind, table_id, merge.list_inputs(), *span}));
     cursors_[{table_id, merge.kind}] = cursor;

@@ -84,6 +84,7 @@ class Compactor {
   Task<Result<bool>> rewrite_sparse_file();
 
   bool has_recent_flush() const;
+  bool should_defer_merge(const RollingMerge& merge, TokenSpan span) const;
   // Returns `urgency`, or less if no flush is about to wait for the tier merges.
   double limit_without_flushes(double urgency) const;
   double get_job_urgency() const;
@@ -136,6 +137,7 @@ class Compactor {
   // A rolling merge that is behind alternates with purging.
   bool was_last_step_rolling_ = false;
   MonotonicTime last_flush_time_ = MonotonicTime::min();
+  Timer deferral_timer_{[this] { wake_loop(); }};
   Event has_work_;
   bool is_idle_ = false;
   ConditionVariable has_progressed_;

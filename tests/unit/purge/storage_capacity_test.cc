@@ -45,7 +45,7 @@ class StorageCapacityTest : public PurgeFixture {
 
   // Ends with the first error of any caller.
   Task<> load_partition() {
-    while (next_row_ < 2000 && load_status_) {
+    while (next_row_ < 6000 && load_status_) {
       co_await load_row(fmt::format("INSERT INTO t (k, c, v) VALUES ('a', {}, '{}')", next_row_++,
                                     std::string(50_KiB, 'x')));
     }

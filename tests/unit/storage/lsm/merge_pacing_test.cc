@@ -110,6 +110,18 @@ TEST_F(MergePacingTest, FlushesAreSpreadOverTheMergeOfALargePartition) {
   EXPECT_LT(max_wait, merge_duration / 8);
 }
 
+TEST_F(MergePacingTest, LoadOfALargePartitionRewritesItOnlyAfterwards) {
+  const OwnedKey key = make_user_key(0);
+  for (int batch = 0; batch < 150; ++batch) {
+    ASSERT_OK(flush({{key, make_partition(1, 1000, 1000 * batch)}}));
+    simulation_.run_for(200ms);
+  }
+  const uint64_t size_bytes = tree_->get_snapshot(kTable)->get_size();
+  EXPECT_LT(get_metric("widecore_compaction_written_bytes_total"), 2.5 * size_bytes);
+  simulation_.run_for(1min);
+  EXPECT_EQ(tree_->get_snapshot(kTable)->runs.size(), 1);
+}
+
 TEST_F(MergePacingTest, StandbyMergesKeepUpWithFlushes) {
   ASSERT_OK(flush(make_user_batch(kUserCount, kRowsPerUser)));
   disk_.get_options().max_latency = 8ms;
