@@ -71,7 +71,7 @@ TEST_F(StorageCapacityTest, KnownIssueFlushOfManyTablesOnASlowDiskFailsWrites) {
   }
   for (size_t node = 0; node < kNodeCount; ++node) {
     DiskOptions& disk = cluster.get_machine(node).get_disk().get_options();
-    disk.min_latency = disk.max_latency = 20ms;
+    disk.min_latency = disk.max_latency = 60ms;
   }
   const auto load_tables = [&]() -> Task<> {
     while (next_row_ < 3000 && load_status_) {
