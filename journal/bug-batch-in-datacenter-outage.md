@@ -15,6 +15,9 @@ failed part. It deletes the record only when `QUORUM` has all parts, because the
 The record of a `LOCAL_QUORUM` batch now names its coordinator's datacenter, and a local read of the log replays only the records that name the reader's.
 The field is appended, so earlier releases skip it, and their records wait for `QUORUM` as before.
 
+With one of 16 other seeds, that regression's test left a partial batch by a defect of its fixture. Concurrent queries shared one `Response`, in which a batch
+records that it is stored, so one batch skipped the log. Each query now has its own, as in the server.
+
 **Cost.** During the outage, each replica of an unfinished batch's record writes its available parts once every 10 minutes.
 Batches at other levels, or from the other datacenter, are completed only when a `QUORUM` of their record is available again.
 

@@ -28,4 +28,8 @@ Its first read now has the limit of a first page.
 | Repair with a higher limit if each replica has much that another has deleted | It only moves the limit, and multiplies the reads of each mismatch in a large partition |
 | First send each replica only the deletions | They can be a part of a batch too |
 
+The third option cannot be completed with bounded reads, which is an argument and not an attempt. For any limit, take two runs in which the replicas agree up to it, and
+each stores only rows that another has deleted. In one run two rows of a batch follow, and in the other a gigabyte of live rows. A read cannot tell them apart. Repairing its slice splits the
+first run's batch, and refusing or reading on fails the reads of a large partition that has missed a deletion. Only staged repair writes would serve both.
+
 **Tests.** `PaddedPartitionTest.Scan*` and `SecondPageShowsAWriteToItsOwnRowsAsAWhole`. The other two of that suite and `LargePartitionRepairTest.RepairSplitsABatch` are expected failures.

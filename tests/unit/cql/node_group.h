@@ -26,8 +26,12 @@ class NodeGroupTest : public testing::Test {
   Task<Result<>> send_query(size_t node, std::string text, ConsistencyLevel consistency) {
     Session session;
     const protocol::QueryRequest request{text, {.consistency = consistency}};
-    co_return co_await nodes_[node]->get_services().query_processor->execute_request(
-        session, request, response_);
+    // A batch keeps its state in the response, so concurrent queries must not share one.
+    Response response;
+    const Result<> status = co_await nodes_[node]->get_services().query_processor->execute_request(
+        session, request, response);
+    response_ = std::move(response);
+    co_return status;
   }
   Result<> execute_query(const std::string& text,
                          ConsistencyLevel consistency = ConsistencyLevel::quorum, size_t node = 0) {
