@@ -109,6 +109,27 @@ TEST_F(HistoryTest, ValueExpiresNeitherEarlyNorLateAndHidesOlderOnes) {
   EXPECT_FALSE(accepts_read(kQuorum, permanent));
 }
 
+TEST_F(HistoryTest, AtomicReadMustShowAllCellsOfAWriteOrNone) {
+  constexpr CellIndex kOtherCell = get_cell_index({1, 0}, 0);
+  const auto accepts_cells = [this](std::optional<WriteId> writer,
+                                    std::optional<WriteId> other_writer, bool is_atomic = true) {
+    const std::vector<Observation> cells = {{kCell, writer.has_value(), writer},
+                                            {kOtherCell, other_writer.has_value(), other_writer}};
+    return history.record_read({0, kOne, advance_time(), advance_time(), cells, is_atomic})
+        .has_value();
+  };
+  const WriteId batch = history.start_write({.written_cells = {kCell, kOtherCell}});
+  EXPECT_TRUE(accepts_cells(kAbsent, kAbsent));
+  EXPECT_TRUE(accepts_cells(batch, batch));
+  EXPECT_FALSE(accepts_cells(kAbsent, batch));
+  EXPECT_TRUE(accepts_cells(kAbsent, batch, /*is_atomic=*/false));
+  const WriteId replacement = history.start_write(
+      {.written_cells = {kCell}, .deleted_cells = {kOtherCell}, .timestamp = 1});
+  EXPECT_TRUE(accepts_cells(replacement, kAbsent));
+  EXPECT_FALSE(accepts_cells(replacement, batch));
+  EXPECT_TRUE(accepts_cells(start_write(kOne), batch));
+}
+
 TEST_F(HistoryTest, AcknowledgedWriteMustBeOnEnoughDisks) {
   const WriteId acknowledged = complete_write(kQuorum);
   const WriteId newer = start_write(kQuorum);

@@ -1,5 +1,7 @@
 #include "simulation/framework/disk_clone.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "simulation/framework/fault_injector.h"
 
@@ -20,7 +22,7 @@ class DiskClone {
     SimulatedMachine& copy = cluster_.add_spare_machine(node_);
     copy.get_disk().restore_snapshot(original.get_disk().take_snapshot());
     if (random_.draw_bool(0.7)) send_requests(original, draw_duration(random_, 1ms, kMaxStep));
-    if (cluster_.get_node_count() == 3 && random_.draw_bool(0.3)) return start_in_partition(copy);
+    if (random_.draw_bool(0.3)) return start_in_partition(copy);
     if (random_.draw_bool(0.3)) {
       // The other nodes then have to tell that the original runs.
       if (random_.draw_bool(0.5)) simulation_.partition_machines(original, copy);
@@ -77,12 +79,20 @@ class DiskClone {
     return expect_exit(machine);
   }
 
-  // Each copy reaches one of the two other nodes. Then the original fails, and the partition ends.
+  // Each copy reaches some of the other nodes. Then the original fails, and the partition ends.
   Result<> start_in_partition(SimulatedMachine& copy) {
     log_info("a copy of node{} starts in a partition", node_);
     SimulatedMachine& original = cluster_.get_machine(node_);
-    for (const SimulatedMachine* first : {&original, &cluster_.get_machine((node_ + 1) % 3)}) {
-      for (const SimulatedMachine* second : {&copy, &cluster_.get_machine((node_ + 2) % 3)}) {
+    std::vector<const SimulatedMachine*> machines;
+    for (const size_t peer : cluster_.list_active_nodes()) {
+      if (peer != node_) machines.push_back(&cluster_.get_machine(peer));
+    }
+    std::ranges::shuffle(machines, random_);
+    const size_t first_side_size = random_.draw_between(2, machines.size());
+    machines.insert(machines.begin(), &original);
+    machines.push_back(&copy);
+    for (const SimulatedMachine* first : std::span(machines).first(first_side_size)) {
+      for (const SimulatedMachine* second : std::span(machines).subspan(first_side_size)) {
         simulation_.partition_machines(*first, *second);
       }
     }

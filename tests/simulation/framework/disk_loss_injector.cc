@@ -20,6 +20,9 @@ constexpr Duration kRecoveryTimeout = 120s;
 constexpr Duration kPollInterval = 10ms;
 // An idle witness observes four peers a second, and a cluster has at most seven nodes.
 constexpr Duration kObservationDelay = 2500ms;
+// After a pause of 5 s, a witness no longer verifies a disk alone.
+constexpr Duration kLongPauseDuration = 6s;
+constexpr int kLostKeyCount = 8;
 
 // Most of a log segment is sectors that were never used: zeros and a checksum.
 size_t measure_used_size(std::string_view path, std::string_view contents) {
@@ -178,23 +181,36 @@ Result<> DiskLossInjector::roll_back_observed_writes() {
   return {};
 }
 
-// One peer misses the last writes, and restarts with the old disk while their holders are down.
+// One peer misses the last writes, and restarts or resumes beside the old disk while their holders
+// are down.
 Result<> DiskLossInjector::roll_back_without_running_witness() {
   const std::vector<size_t> nodes = cluster_.list_active_nodes();
   const size_t lagging_node = nodes[random_.draw_below(nodes.size())];
-  cluster_.get_machine(lagging_node).cut_power();
-  faults_.run_burst({.window = 4 * settings_.get_operation_latency(), .write_fraction = 1});
-  simulation_.run_for(4 * settings_.get_operation_latency());
-  last_loss_time_ = simulation_.get_elapsed_time();
-  for (const size_t node : nodes) cluster_.get_machine(node).cut_power();
-  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_));
-  for (const size_t node : nodes) {
-    if (node == affected_node_ || node == lagging_node) {
-      cluster_.start_node(node);
-    } else {
-      faults_.keep_node_down(node);
-    }
+  SimulatedMachine& lagging_machine = cluster_.get_machine(lagging_node);
+  const bool is_paused = lagging_node != affected_node_ && random_.draw_bool(0.5);
+  log_info("node{} misses the lost writes; is_paused={}", lagging_node, is_paused);
+  if (is_paused) {
+    // The copy then names the process that is paused as a witness.
+    old_disks_[affected_node_] = get_affected_machine().get_disk().take_snapshot();
+    lagging_machine.pause_process();
+    simulation_.run_for(kLongPauseDuration);
+  } else {
+    lagging_machine.cut_power();
   }
+  faults_.get_cold_keys().start_writes(kLostKeyCount, affected_node_);
+  faults_.run_burst({.window = 4 * settings_.get_operation_latency(), .write_fraction = 1});
+  simulation_.run_for(16 * settings_.get_operation_latency());
+  last_loss_time_ = simulation_.get_elapsed_time();
+  // Otherwise a paused node reads the writes from its sockets.
+  cluster_.reset_internode_connections(lagging_node);
+  for (const size_t node : nodes) {
+    if (node != lagging_node) cluster_.get_machine(node).cut_power();
+  }
+  lagging_machine.resume_process();
+  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_));
+  for (const size_t node : {affected_node_, lagging_node}) cluster_.start_node(node);
+  simulation_.run_for(draw_duration(random_, 500ms, 8s));
+  for (const size_t node : nodes) faults_.keep_node_down(node);
   return {};
 }
 

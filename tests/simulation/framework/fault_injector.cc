@@ -1,6 +1,7 @@
 #include "simulation/framework/fault_injector.h"
 
 #include "base/logging.h"
+#include "simulation/framework/cancelled_replacement.h"
 #include "simulation/framework/long_outages.h"
 #include "simulation/framework/node_suspension.h"
 #include "simulation/framework/replica_divergence.h"
@@ -12,11 +13,13 @@ namespace {
 constexpr double kFaultProbability = 0.6;
 // A partition is hot after a window of this length in which it was sampled.
 constexpr Duration kHotKeyWindow = 250ms;
+constexpr Duration kMaxWriteInterval = 400ms;
+constexpr int kKeysPerInterval = 2;
 
 // One fault of these kinds takes about as long as all other rounds of a seed.
 int get_max_count_per_seed(FaultKind kind) {
   using enum FaultKind;
-  if (kind == batch_outage) return 1;
+  if (kind == batch_outage || kind == cancelled_replacement) return 1;
   if (kind == suspension || kind == write_overload || kind == disk_exhaustion || kind == disk_clone)
     return 3;
   return kind == table_change ? 6 : std::numeric_limits<int>::max();
@@ -49,6 +52,8 @@ Result<> FaultInjector::advance_round() {
   if (++counts_by_kind_[kind] > get_max_count_per_seed(kind)) return {};
   ++fault_count_;
   if (kind == FaultKind::address_reuse) return addresses_.reuse_address();
+  if (kind == FaultKind::cancelled_replacement)
+    return cancel_replacement(*this, cluster_, settings_);
   if (is_disk_loss(kind) || kind == FaultKind::replica_divergence ||
       kind == FaultKind::suspension || kind == FaultKind::table_change ||
       kind == FaultKind::disk_exhaustion || kind == FaultKind::batch_outage) {
@@ -92,6 +97,18 @@ Result<> FaultInjector::restart_exited_nodes() {
 void FaultInjector::run_burst(const Burst& burst) {
   simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(burst); });
   simulation_.run_for(burst.window);
+}
+
+Result<> FaultInjector::write_cold_keys_until(Duration timeout,
+                                              const std::function<bool()>& is_done) {
+  const Duration deadline = simulation_.get_elapsed_time() + timeout;
+  do {
+    cold_keys_.start_writes(kKeysPerInterval);
+    simulation_.run_for(draw_duration(random_, 20ms, kMaxWriteInterval));
+    topology_operator_.continue_operations();
+    RETURN_IF_ERROR(restart_exited_nodes());
+  } while (!is_done() && simulation_.get_elapsed_time() < deadline);
+  return {};
 }
 
 void FaultInjector::schedule_recovery(std::function<void()> action) {

@@ -38,6 +38,9 @@ class FaultInjector {
   void allow_failure_exit(size_t node) { nodes_with_disk_errors_.insert(node); }
   // Runs the simulation until all requests of `burst` have started.
   void run_burst(const Burst& burst);
+  // Also continues topology changes. The expiry of `timeout` is no error, because a transition may
+  // need an absent node.
+  Result<> write_cold_keys_until(Duration timeout, const std::function<bool()>& is_done);
 
   const DiskLossInjector& get_disk_losses() const { return disk_losses_; }
   TopologyOperator& get_topology_operator() { return topology_operator_; }

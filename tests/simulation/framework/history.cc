@@ -110,6 +110,28 @@ Result<> History::record_read(const Read& read) {
           {*writer, read.end_time, quorum, true});
     }
   }
+  return read.is_atomic ? check_atomicity(read) : Result<>();
+}
+
+Result<> History::check_atomicity(const Read& read) const {
+  for (const Observation& value : read.observations) {
+    if (!value.writer) continue;
+    const Write& write = writes_[*value.writer].write;
+    const LowerBound bound{.writer = *value.writer};
+    for (const Observation& other : read.observations) {
+      const bool is_modified = std::ranges::count(write.written_cells, other.cell) > 0 ||
+                               std::ranges::count(write.deleted_cells, other.cell) > 0;
+      if (!is_modified ||
+          find_explanation(read.partition, other, &bound, read.start_time, read.end_time)) {
+        continue;
+      }
+      return make_error(ErrorCode::internal,
+                        "partial write in a read of {} replicas from {:.6f} to {:.6f}: {}, but {}",
+                        read.replica_count, to_log_time(read.start_time),
+                        to_log_time(read.end_time), describe_cell(read.partition, value),
+                        describe_cell(read.partition, other));
+    }
+  }
   return {};
 }
 

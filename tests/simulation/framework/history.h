@@ -59,6 +59,8 @@ struct Read {
   MonotonicTime start_time;
   MonotonicTime end_time;
   std::vector<Observation> observations;
+  // One page of a partition of at most 256 KiB, which shows each write as a whole or not at all.
+  bool is_atomic = false;
 };
 
 struct HistoryOptions {
@@ -84,6 +86,7 @@ class History {
   // Checks that each cell is from a write that had started, was not rejected, had not expired, and
   // is at least as new as every write whose replicas must overlap those of the read. A read of at
   // least a quorum must also be as new as all such reads that ended before it started.
+  // An atomic read that has a value of a write must have no older version of its other cells.
   Result<> record_read(const Read& read);
   // Checks that each write that was acknowledged before `time` is, unless it is superseded, on as
   // many replicas as its level requires. `replicas` has every cell of each replica at `time`.
@@ -130,6 +133,7 @@ class History {
                                           const LowerBound* bound, MonotonicTime start,
                                           MonotonicTime end) const;
   const LowerBound* find_lower_bound(const Read& read, CellIndex cell) const;
+  Result<> check_atomicity(const Read& read) const;
   std::string describe_write(WriteId id) const;
   std::string describe_cell(int partition, const Observation& observation) const;
 

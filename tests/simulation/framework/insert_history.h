@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "runtime/clock.h"
 
-// The promises about rows that are inserted once, at QUORUM, into tables whose schema changes. No
+// The promises about rows that are inserted once into tables whose schema changes. No
 // later write can hide a row that is lost, or one that must not exist. It uses no code of the
 // server.
 namespace widecore::simulation {
@@ -18,7 +18,7 @@ enum class Outcome : uint8_t {
   unknown,
   acknowledged,
   rejected,   // No part is ever applied.
-  committed,  // Every part is eventually applied: a write timeout of type BATCH.
+  committed,  // Every part is eventually applied: a timeout of type BATCH, or a write at ONE.
 };
 
 // Identifies a row in all tables. It is also the value of the row's only cell.

@@ -158,6 +158,15 @@ Task<> InsertWorkload::run_request(size_t node, size_t table) {
                     .timeout = settings_.request_timeout});
 }
 
+void InsertWorkload::start_write_at_one(size_t node, size_t table) {
+  if (settings_.has_disk_loss_faults() || settings_.has_topology_changes()) return;
+  start_task([=, this]() -> Task<> {
+    WriteRequest write = draw_write(table, WriteKind::statement);
+    write.consistency = ConsistencyLevel::one;
+    std::ignore = co_await run_write(node, std::move(write));
+  });
+}
+
 void InsertWorkload::start_logged_batches(int batch_count, Duration window) {
   for (; batch_count > 0; --batch_count) {
     start_task([=, this]() -> Task<> {
@@ -242,9 +251,9 @@ InsertWorkload::WriteRequest InsertWorkload::draw_write(size_t table, WriteKind 
   const bool has_one_partition = random.draw_bool(0.15);
   for (int64_t count = random.draw_between(1, 3); count > 0; --count) {
     const size_t other = table == kStableTable ? table : random.draw_below(tables_.size());
-    request.rows.push_back(has_one_partition
-                               ? request.rows.front()
-                               : draw_row(tables_[other].is_defined ? other : kStableTable));
+    const size_t row_table = tables_[other].is_defined ? other : kStableTable;
+    request.rows.push_back(draw_row(has_one_partition ? table : row_table));
+    if (has_one_partition) request.rows.back().partition = request.rows.front().partition;
   }
   return request;
 }
@@ -289,7 +298,7 @@ ByteBuffer InsertWorkload::encode_write(const WriteRequest& request, RowId first
   protocol::BatchRequest batch{.type = request.kind == WriteKind::logged_batch
                                            ? protocol::BatchType::logged
                                            : protocol::BatchType::unlogged,
-                               .consistency = ConsistencyLevel::quorum};
+                               .consistency = request.consistency};
   for (size_t index = 0; index < request.rows.size(); ++index) {
     const InsertedRow& row = request.rows[index];
     const RowId id = first_id + static_cast<RowId>(index);
@@ -364,7 +373,9 @@ Task<Result<>> InsertWorkload::run_writes(size_t node, std::vector<WriteRequest>
 void InsertWorkload::record_write_reply(size_t write, const WriteRequest& request,
                                         const DirectReply& reply) {
   if (reply.message) {
-    return record_verdict(history_.finish_write(write, Outcome::acknowledged, reply.end_time, {}));
+    const Outcome outcome =
+        request.consistency == ConsistencyLevel::one ? Outcome::committed : Outcome::acknowledged;
+    return record_verdict(history_.finish_write(write, outcome, reply.end_time, {}));
   }
   const Error& error = reply.message.error();
   record_failure(error, !request.padding_sizes.empty());

@@ -45,6 +45,9 @@ class InsertWorkload {
   void start_task(std::function<Task<>()> task);
   // Writes and reads of `table`. Batches also write to other tables.
   void start_requests(size_t node, size_t table, int request_count);
+  // A write at ONE, which the final scan must return. The schema of `table` must be unchanged since
+  // an acknowledged statement that needs all replicas.
+  void start_write_at_one(size_t node, size_t table);
   // Logged batches that start within `window`, each on a random node.
   void start_logged_batches(int batch_count, Duration window);
   // Writes that together exceed the commit log's queue, and batches with one oversized part.
@@ -71,6 +74,7 @@ class InsertWorkload {
     std::vector<InsertedRow> rows;
     std::vector<size_t> padding_sizes = {};  // Of the first rows.
     bool is_prepared = false;
+    ConsistencyLevel consistency = ConsistencyLevel::quorum;
   };
   struct ReadRequest {
     RowRead read;

@@ -18,6 +18,8 @@ constexpr Duration kRetryInterval = 200ms;
 // Each is in another partition, so that they cover most sets of replicas.
 constexpr int kProbeRowCount = 2;
 constexpr int kBatchCount = 6;
+// For the failure detector, and then for several purge rounds.
+constexpr Duration kPurgeOutageDuration = 15s;
 
 Task<> accept_data_loss(server::CoreServices& services) {
   if (get_core_id() == 0) std::ignore = co_await services.recovery->accept_data_loss();
@@ -102,6 +104,18 @@ void stop_nodes_during_batches(TestCluster& cluster, InsertWorkload& inserts,
   for (const size_t node : nodes) cluster.get_machine(node).kill_process();
   inserts.start_logged_batches(kBatchCount, window);
   simulation.run_for(draw_duration(random, 2s, 15s));
+  if (settings.has_fast_purging) {
+    // Purge rounds then skip one node, which may have a record of an unfinished batch.
+    const size_t down_node = inserts.draw_node();
+    log_info("purging while node{} is down", down_node);
+    cluster.get_machine(down_node).cut_power();
+    for (const size_t node : nodes) {
+      if (node != down_node) cluster.start_node(node);
+    }
+    inserts.start_logged_batches(kBatchCount, kPurgeOutageDuration / 2);
+    simulation.run_for(kPurgeOutageDuration);
+    cluster.start_node(down_node);
+  }
   for (const size_t node : nodes) cluster.start_node(node);
 }
 

@@ -10,9 +10,7 @@ namespace widecore::simulation {
 namespace {
 
 constexpr Duration kStepTimeout = 10s;
-constexpr Duration kMaxWriteInterval = 400ms;
 constexpr int kIsolatedKeyCount = 12;
-constexpr int kKeysPerInterval = 2;
 
 class SuspensionSchedule {
  public:
@@ -20,7 +18,8 @@ class SuspensionSchedule {
       : faults_(faults), cluster_(cluster), settings_(settings) {}
 
   Result<> run_steps() {
-    RETURN_IF_ERROR(write_until(kStepTimeout, [this] { return topology_.is_fully_recovered(); }));
+    RETURN_IF_ERROR(faults_.write_cold_keys_until(
+        kStepTimeout, [this] { return topology_.is_fully_recovered(); }));
     // A replacement during a rebuild would lose two copies of a range.
     if (!topology_.is_fully_recovered()) return {};
     nodes_ = cluster_.list_active_nodes();
@@ -30,7 +29,8 @@ class SuspensionSchedule {
     faults_.get_cold_keys().start_writes(kIsolatedKeyCount, nodes_[0]);
     RETURN_IF_ERROR(random_.draw_bool(0.6) ? run_transition_without_node()
                                            : run_transition_with_stale_nodes());
-    RETURN_IF_ERROR(write_until(kStepTimeout, [this] { return topology_.is_fully_recovered(); }));
+    RETURN_IF_ERROR(faults_.write_cold_keys_until(
+        kStepTimeout, [this] { return topology_.is_fully_recovered(); }));
     set_postponement(false);
     return {};
   }
@@ -67,26 +67,15 @@ class SuspensionSchedule {
       topology_.start_operation();
     }
     faults_.run_burst({4 * settings_.get_operation_latency()});
-    return write_until(kStepTimeout, [this] { return topology_.is_settled(); });
+    return faults_.write_cold_keys_until(kStepTimeout, [this] { return topology_.is_settled(); });
   }
 
   void set_postponement(bool is_postponed) {
     for (const size_t node : nodes_) set_catch_up_postponement(cluster_, node, is_postponed);
   }
 
-  // The expiry of `timeout` is no error, because a transition may need the absent node.
-  Result<> write_until(Duration timeout, const std::function<bool()>& is_done) {
-    const Duration deadline = simulation_.get_elapsed_time() + timeout;
-    do {
-      faults_.get_cold_keys().start_writes(kKeysPerInterval);
-      simulation_.run_for(draw_duration(random_, 20ms, kMaxWriteInterval));
-      topology_.continue_operations();
-      RETURN_IF_ERROR(faults_.restart_exited_nodes());
-    } while (!is_done() && simulation_.get_elapsed_time() < deadline);
-    return {};
-  }
   Result<> write_for(Duration duration) {
-    return write_until(duration, [] { return false; });
+    return faults_.write_cold_keys_until(duration, [] { return false; });
   }
 
   FaultInjector& faults_;

@@ -19,6 +19,8 @@ bool can_delay_requests_past_purge(const Settings& settings) {
 double get_fault_probability(FaultKind kind) {
   using enum FaultKind;
   if (kind == write_overload || kind == batch_outage || kind == disk_clone) return 0.1;
+  // It is injected only in seeds with topology changes and without disk losses.
+  if (kind == cancelled_replacement) return 0.8;
   if (kind == address_change || kind == address_reuse) return 0.25;
   const bool is_slow = is_disk_loss(kind) || kind == replica_divergence || kind == table_change ||
                        kind == disk_exhaustion;
@@ -57,6 +59,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "io_error",
       "topology_change",
       "suspension",
+      "cancelled_replacement",
       "address_change",
       "address_reuse",
       "disk_wipe",
@@ -119,7 +122,7 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   settings.has_descending_items = random.draw_bool(0.5);
   settings.max_value_bytes = draw_element<size_t>(random, {16, 200, 200, 3000, 14'000});
   // Little memory makes flushes frequent, but a log segment, 1/64 of it, must hold a partition.
-  settings.storage_memory_percent = settings.max_value_bytes > 3000 ? 36 : 2;
+  settings.storage_memory_percent = settings.has_large_partitions() ? 36 : 2;
   settings.quorum_fraction = draw_element(random, {1.0, 0.8, 0.5});
   settings.delete_fraction = draw_element(random, {0.05, 0.2, 0.45});
   settings.ttl_fraction = draw_element(random, {0.0, 0.1, 0.4});
@@ -134,7 +137,8 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   Random address_random(Random{random}());
   for (const FaultKind kind : list_fault_kinds()) {
     // Topology changes exclude some checks, so these kinds add them to no further seed.
-    if ((kind == FaultKind::suspension || kind == FaultKind::address_reuse) &&
+    if ((kind == FaultKind::suspension || kind == FaultKind::cancelled_replacement ||
+         kind == FaultKind::address_reuse) &&
         !settings.has_topology_changes() && !faults.is_exact)
       continue;
     Random& kind_random = is_address_fault(kind) ? address_random : random;

@@ -37,7 +37,8 @@ enum class FaultKind : uint8_t {
   disk_exhaustion,  // No free byte, so that no state file can be created either.
   io_error,
   topology_change,
-  suspension,      // See suspend_node().
+  suspension,  // See suspend_node().
+  cancelled_replacement,
   address_change,  // See AddressInjector.
   address_reuse,
   // The remaining kinds lose data.
@@ -107,7 +108,7 @@ struct Settings {
   std::string format_compression_clause(std::string_view keyword) const;
   bool has_topology_changes() const {
     return has_fault(FaultKind::topology_change) || has_fault(FaultKind::suspension) ||
-           has_fault(FaultKind::address_reuse);
+           has_fault(FaultKind::cancelled_replacement) || has_fault(FaultKind::address_reuse);
   }
   // Whether InsertWorkload runs.
   bool has_inserts() const {
@@ -115,6 +116,8 @@ struct Settings {
            has_fault(FaultKind::write_overload) || has_fault(FaultKind::batch_outage) ||
            has_fault(FaultKind::disk_exhaustion);
   }
+  // Whether a partition of the main table can exceed 256 KiB.
+  bool has_large_partitions() const { return max_value_bytes > 3000; }
   // Of one message and one disk access.
   Duration get_operation_latency() const { return network.max_latency + max_disk_latency; }
 };

@@ -73,25 +73,46 @@ class WriteBuilder {
       : random_(random), settings_(settings), id_(id), write_{.partition = partition} {}
 
   WriteStatement build_statement() {
-    if (random_.draw_bool(settings_.delete_fraction)) {
-      random_.draw_bool(0.2) ? build_cell_deletion() : build_range_deletion();
-    } else {
-      random_.draw_bool(0.5) ? build_insert() : build_update();
+    if (random_.draw_bool(settings_.ttl_fraction)) {
+      ttl_seconds_ = draw_element(random_, {1, 2, 4, 10});
     }
+    random_.draw_bool(kBatchFraction) ? build_batch() : build_modification();
     write_.description = statement_.description;
     return {std::move(statement_), std::move(write_)};
   }
 
  private:
+  static constexpr double kBatchFraction = 0.2;
+
+  void build_modification() {
+    if (random_.draw_bool(settings_.delete_fraction)) {
+      random_.draw_bool(0.2) ? build_cell_deletion() : build_range_deletion();
+    } else {
+      random_.draw_bool(0.5) ? build_insert() : build_update();
+    }
+  }
+
+  void build_batch() {
+    append_text(statement_, "BEGIN BATCH ");
+    for (int count = 0; count < 2; ++count) {
+      build_modification();
+      append_text(statement_, "; ");
+    }
+    append_text(statement_, "APPLY BATCH");
+    // The statements share a timestamp, so a deletion wins.
+    std::erase_if(write_.written_cells, [this](CellIndex cell) {
+      return std::ranges::count(write_.deleted_cells, cell) > 0;
+    });
+  }
+
   void append_cell_value(std::string_view prefix) {
     append_value(statement_, prefix, encode_value(settings_, id_), fmt::format("<{}>", id_));
   }
 
   void append_ttl() {
-    if (!random_.draw_bool(settings_.ttl_fraction)) return;
-    const int seconds = draw_element(random_, {1, 2, 4, 10});
-    write_.ttl = seconds * 1s;
-    append_integer(statement_, " USING TTL ", seconds);
+    if (ttl_seconds_ == 0) return;
+    write_.ttl = ttl_seconds_ * 1s;
+    append_integer(statement_, " USING TTL ", ttl_seconds_);
   }
 
   // Appends the key of the static cell, or else of a row, and returns the cell of `column`.
@@ -162,6 +183,7 @@ class WriteBuilder {
   Random& random_;
   const Settings& settings_;
   const WriteId id_;
+  int ttl_seconds_ = 0;
   Statement statement_;
   Write write_;
 };

@@ -217,6 +217,8 @@ Task<> TableChanger::run_change(size_t table, Change change, size_t node,
   change.result.is_defined = true;
   inserts_.get_table(table) = std::move(change.result);
   start_requests(table, stale_nodes);
+  if (!change.is_erasure && !change.ended_expiry) co_return;
+  for (const size_t stale_node : stale_nodes) inserts_.start_write_at_one(stale_node, table);
 }
 
 }  // namespace widecore::simulation

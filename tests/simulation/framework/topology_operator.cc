@@ -30,7 +30,7 @@ void TopologyOperator::start_operation() {
     cluster_.add_node({});
   }
   if (!is_settled()) return;
-  const size_t node = nodes[random_.draw_between(kPermanentNodeCount, nodes.size() - 1)];
+  const size_t node = draw_removable_node();
   const NodeId id = find_member(node)->id;
   const bool can_shrink =
       nodes.size() > std::max<size_t>(get_replication_factor(), settings_.replication_factor);
@@ -59,6 +59,24 @@ void TopologyOperator::start_operation() {
 bool TopologyOperator::reserve_added_node() {
   if (added_node_count_ >= kMaxAddedNodeCount || !refresh_view() || !is_settled()) return false;
   ++added_node_count_;
+  return true;
+}
+
+size_t TopologyOperator::draw_removable_node() {
+  const std::vector<size_t> nodes = cluster_.list_active_nodes();
+  return nodes[random_.draw_between(kPermanentNodeCount, nodes.size() - 1)];
+}
+
+std::optional<cluster::TransitionStage> TopologyOperator::find_transition_stage() {
+  if (!refresh_view() || !view_->get_topology().transition) return std::nullopt;
+  return view_->get_topology().transition->stage;
+}
+
+bool TopologyOperator::cancel_transition() {
+  if (!refresh_view()) return true;
+  const cluster::Topology& topology = view_->get_topology();
+  if (!topology.is_moving_data()) return false;
+  submit_change(cluster::CancelTransition{topology.transition->start_epoch});
   return true;
 }
 

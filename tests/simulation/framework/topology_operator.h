@@ -20,6 +20,11 @@ class TopologyOperator {
   void start_operation();
   // Returns whether the caller may add a node now.
   bool reserve_added_node();
+  size_t draw_removable_node();
+  // Nothing if no transition runs.
+  std::optional<cluster::TransitionStage> find_transition_stage();
+  // Submits a cancellation. Returns false once no transition moves data.
+  bool cancel_transition();
   // Stops the nodes that have left, and repeats the commands that a fault has interrupted.
   void continue_operations();
   // Restores the replication factor. Errors: not_ready: an operation is unfinished.
