@@ -80,7 +80,8 @@ def start_cluster(arguments: argparse.Namespace, first_cpu_index: int) -> Contex
     if remote_nodes:
         command.append("-local-levels")
     context = Context(cluster, history_directory, command, members, remote_nodes, old_binaries)
-    if arguments.old_binary != BINARY:
+    old_version = subprocess.check_output([arguments.old_binary, "--version"], text=True)
+    if old_version.split()[1] == "0.1.0":
         context.upgrade_time_us = sys.maxsize
     return context
 

@@ -30,13 +30,16 @@ class Context:
     remote_nodes: list[Node]
     # The nodes that run another binary than the one under test.
     old_binaries: dict[Node, Path] = field(default_factory=dict)
-    # Until then, a node of an older release was running.
+    # Until then, a node of 0.1.0 was running.
     upgrade_time_us: int = 0
     # Found by the checks that are not the recorder's.
     violations: list[str] = field(default_factory=list)
     # They may have corrupt blocks that no request has read yet.
     corrupted_nodes: list[Node] = field(default_factory=list)
     next_cold_key: int = 1 << 32
+
+    def record_upgrade_end(self) -> None:
+        self.upgrade_time_us = min(self.upgrade_time_us, time.time_ns() // 1000)
 
     def run_recorder(self, step: str, nodes: Sequence[Node], *flags: str) -> None:
         command = [*self.recorder_command, *flags, step, *(node.address for node in nodes)]

@@ -168,7 +168,7 @@ def upgrade_one_node(context: Context) -> None:
 def finish_upgrade(context: Context) -> None:
     """The faults that follow check all promises of the binary under test."""
     upgrade_one_node(context)
-    context.upgrade_time_us = time.time_ns() // 1000
+    context.record_upgrade_end()
 
 
 def upgrade_with_backlog(context: Context) -> None:
@@ -198,7 +198,7 @@ def upgrade_all_nodes(context: Context) -> None:
         if context.old_binaries.pop(node, None):
             context.cluster.stop_node_safely(node)
             context.start_node(node)
-    context.upgrade_time_us = time.time_ns() // 1000
+    context.record_upgrade_end()
 
 
 def draw_with_non_seed_first(context: Context) -> list[Node]:
