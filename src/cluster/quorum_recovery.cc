@@ -38,12 +38,19 @@ Task<Result<>> pause_member(const NodeInfo& node, bool is_lost, NodeId requester
   co_return co_await replica.fetch_epoch(node.get_endpoint(), response->epoch);
 }
 
-// The stores may have rows of tables, and cells of columns, that only the lost log had.
+// The stores may have rows of tables, and cells of columns, that only the lost log had, and
+// clients may have statement ids for them.
 std::shared_ptr<const Schema> skip_lost_ids(const Schema& old_schema) {
   auto schema = std::make_shared<Schema>(old_schema);
   // The random part separates two recoveries from one state.
   schema->next_table_id +=
       kMinSkippedTableIdCount + get_random().draw_below(kMinSkippedTableIdCount);
+  if (schema->type_history != nullptr &&
+      schema->feature_level >= TypeHistory::kRecoveryNonceFeatureLevel) {
+    auto history = std::make_shared<TypeHistory>(*schema->type_history);
+    history->recovery_nonce = get_random()() | 1;
+    schema->type_history = std::move(history);
+  }
   if (!has_tables(*schema)) return schema;
   ++schema->change_count;
   schema->version = generate_uuid(get_random());

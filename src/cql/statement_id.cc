@@ -129,7 +129,10 @@ void combine_versions(std::vector<VersionCombination>& combinations, const TypeH
   const std::vector<TypeVersion>& versions = column.versions;
   for (size_t offset = 0; offset < versions.size(); ++offset) {
     const auto index = static_cast<uint32_t>((column.current_index + offset) % versions.size());
-    const ByteBuffer suffix = index == 0 ? ByteBuffer() : serialize(std::tie(key, name, index));
+    ByteBuffer suffix = index == 0 ? ByteBuffer() : serialize(std::tie(key, name, index));
+    if (const uint64_t nonce = versions[index].recovery_nonce; nonce != 0) {
+      serialize_into(suffix, std::tie(key, name, nonce));
+    }
     const bool is_current_type =
         versions[index].latest_type == versions[column.current_index].latest_type;
     for (const VersionCombination& prefix : prefixes) {

@@ -54,15 +54,18 @@ bool add_field_names(TypeVersion& version, const CqlType& type, std::vector<uint
 }
 
 // Makes the version that ends with `type` current, and appends one if there is none.
-void select_version(ColumnHistory& column, const CqlType& type) {
+void select_version(ColumnHistory& column, const CqlType& type, uint64_t recovery_nonce) {
   std::vector<TypeVersion>& versions = column.versions;
   if (!versions.empty() && versions[column.current_index].latest_type == type) return;
   column.current_index =
       std::ranges::find(versions, type, &TypeVersion::latest_type) - versions.begin();
-  if (column.current_index == versions.size()) add_field_names(versions.emplace_back(type), type);
+  if (column.current_index != versions.size()) return;
+  versions.push_back({.latest_type = type, .recovery_nonce = recovery_nonce});
+  add_field_names(versions.back(), type);
 }
 
-void alter_type(ColumnHistory& column, const CqlType& type, uint16_t feature_level) {
+void alter_type(ColumnHistory& column, const CqlType& type, uint16_t feature_level,
+                uint64_t recovery_nonce) {
   TypeVersion version = column.versions[column.current_index];
   if (is_extension(version.latest_type, type) && add_field_names(version, type)) {
     if (feature_level >= TypeHistory::kExtendedFeatureLevel &&
@@ -72,7 +75,7 @@ void alter_type(ColumnHistory& column, const CqlType& type, uint16_t feature_lev
     version.latest_type = type;
     column.versions[column.current_index] = std::move(version);
   } else {
-    select_version(column, type);
+    select_version(column, type, recovery_nonce);
   }
 }
 
@@ -173,12 +176,19 @@ class HistoryEditor {
       const auto new_type = new_types.find(name);
       if (new_type != new_types.end() && new_type->second == old_type) continue;
       ColumnHistory& column = object.columns[name];
-      select_version(column, old_type);
-      if (new_type != new_types.end()) alter_type(column, new_type->second, feature_level_);
+      // A column without a history is older than every recovery.
+      select_version(column, old_type, 0);
+      if (new_type != new_types.end())
+        alter_type(column, new_type->second, feature_level_, history_.recovery_nonce);
+    }
+    for (const auto& [name, new_type] : new_types) {
+      if (history_.recovery_nonce != 0 && !old_types.contains(name))
+        object.columns.try_emplace(name);
     }
     for (auto& [name, column] : object.columns) {
       const auto new_type = new_types.find(name);
-      if (new_type != new_types.end()) select_version(column, new_type->second);
+      if (new_type != new_types.end())
+        select_version(column, new_type->second, history_.recovery_nonce);
     }
     if (object.generation != 0 || !object.columns.empty()) {
       history_.objects[key] = std::make_shared<ObjectHistory>(std::move(object));

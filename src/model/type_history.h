@@ -22,7 +22,8 @@ struct TypeVersion {
   std::map<std::pair<std::vector<uint32_t>, std::string>, uint32_t> field_indexes;
   // The changes that have renamed fields, from feature level 3 on. Earlier ones keep statement ids.
   uint32_t rename_count = 0;
-  WIDECORE_FIELDS(latest_type, field_indexes, rename_count)
+  uint64_t recovery_nonce = 0;  // That of the TypeHistory when the name got this type.
+  WIDECORE_FIELDS(latest_type, field_indexes, rename_count, recovery_nonce)
 };
 
 struct ColumnHistory {
@@ -40,7 +41,8 @@ struct ObjectHistory {
   // an evicted one of the same name.
   uint64_t generation = 0;
   uint64_t drop_change_count = 0;  // 0 while the object exists.
-  // A column whose type has never changed is absent, and has version 0.
+  // A column whose type has never changed is absent, and has version 0, unless it follows a
+  // recovery.
   std::map<std::string, ColumnHistory, std::less<>> columns;
   WIDECORE_FIELDS(generation, drop_change_count, columns)
 };
@@ -49,6 +51,7 @@ struct TypeHistory {
   static constexpr size_t kMaxDroppedObjectCount = 1000;
   // Below this Schema::feature_level, neither rename_count nor dropped_column_ids is recorded.
   static constexpr uint16_t kExtendedFeatureLevel = 3;
+  static constexpr uint16_t kRecoveryNonceFeatureLevel = 4;
 
   enum class ObjectKind : uint8_t { table, user_type };
   using Key = std::tuple<ObjectKind, std::string, std::string>;  // With keyspace and name.
@@ -60,7 +63,10 @@ struct TypeHistory {
   // The ids of the columns that were dropped before the DROP or TRUNCATE of their table, for a node
   // that has missed both. It has the last kMaxDroppedObjectCount such tables, the oldest first.
   std::vector<std::pair<TableId, std::vector<ColumnIdRange>>> dropped_column_ids;
-  WIDECORE_FIELDS(objects, evicted_count, dropped_column_ids)
+  // Each recovery of the metadata quorum sets it. A client may have prepared a statement for a lost
+  // version, so later versions must have other ids.
+  uint64_t recovery_nonce = 0;
+  WIDECORE_FIELDS(objects, evicted_count, dropped_column_ids, recovery_nonce)
 
   // Returns nullptr if the generation and all type versions of the object are 0.
   const ObjectHistory* find_object(const Key& key) const;

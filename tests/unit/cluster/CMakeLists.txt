@@ -1,1 +1,1 @@
-add_widecore_test(cluster widecore_cluster)
+add_widecore_test(cluster widecore_cluster widecore_cql)

@@ -2,6 +2,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "cluster/start_progress.h"
+#include "cql/plan/statement_plan.h"
+#include "cql/statement_id.h"
 #include "test_cluster.h"
 
 namespace widecore::cluster {
@@ -404,6 +406,30 @@ TEST_F(QuorumRecoveryTest, NextFieldDoesNotGetTheIndexOfALostOne) {
   nodes[2].options.allows_fields_after_recovery = true;
   restart_nodes({2});
   EXPECT_OK(add_field("point", "lost"));
+}
+
+TEST_F(QuorumRecoveryTest, LaterColumnDoesNotGetTheStatementIdOfALostOne) {
+  const auto make_addition = [](TypeKind kind) {
+    return AlterTable{{"types", "shapes"}, {{"size", CqlType{kind}}}};
+  };
+  const auto compute_id = [](const Schema& schema, std::string_view text) {
+    const auto plan = cql::compile_statement(text, "types", schema, {}).value();
+    return cql::compute_statement_id(cql::StatementIdKind::stable, plan, text, "types", schema);
+  };
+  ASSERT_OK(create_keyspace(0, "types"));
+  ASSERT_OK(cluster.change_schema(nodes[0], make_table("types", "shapes")));
+  ASSERT_OK(cluster.change_schema(
+      nodes[0], AlterTable{{"types", "shapes"}, {{"kept", CqlType{TypeKind::bigint}}}}));
+  const Schema old_schema = nodes[0].get_metadata().get_schema();
+  Schema lost_schema = apply_schema_change(old_schema, make_addition(TypeKind::bigint)).value();
+  record_type_changes(old_schema, lost_schema);
+  lose_schema_change(make_addition(TypeKind::bigint));
+  ASSERT_OK(cluster.change_schema(nodes[2], make_addition(TypeKind::timestamp)));
+  const Schema& schema = nodes[2].get_metadata().get_schema();
+  EXPECT_NE(compute_id(schema, "SELECT size FROM shapes"),
+            compute_id(lost_schema, "SELECT size FROM shapes"));
+  EXPECT_EQ(compute_id(schema, "SELECT kept FROM shapes"),
+            compute_id(lost_schema, "SELECT kept FROM shapes"));
 }
 
 TEST_F(QuorumRecoveryTest, NodeThatHasOnlySeenMoreElectionsRejoins) {
