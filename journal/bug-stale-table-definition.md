@@ -29,5 +29,9 @@ while one is down. The old name of an unconfirmed `RENAME` counts as dropped. Te
 **Tests.** `MissedRemovalLevelTest.WriteDoesNotGetARemovedDefaultTtl`, `WriteGetsANewDefaultTtl` and `WriteFollowsAFieldNameToAnotherField`,
 `MissedRemovalTest.ReadKnowsAnAddedField` and its neighbours, and the default TTLs of the simulation's `table_change`.
 
-**Open.** Without any fault, an unlogged batch over two tables can fail while one of them is redefined, as in the table's last row.
-`MissedRemovalTest.AlterWithoutAFaultStillFailsUnloggedBatchesOfTwoTables` is an expected failure.
+**Unlogged batches.** Without any fault, a batch over two tables failed while one of them was redefined, as in the table's last row. If each table has all of its
+mutations or none, the batch is now evaluated again without the former. Tests: `MissedRemovalTest.AlterWithoutAFaultFailsNoUnloggedBatchOfTwoTables` and
+`UnloggedBatchGetsANewDefaultTtlAndAppendsToAnUnchangedTableOnce`.
+
+**Open.** A prepared batch still fails then. The node keeps no text from which to compile it again, and after Unprepared the client would repeat the applied part too.
+`MissedRemovalTest.PreparedUnloggedBatchStillFailsAfterAMissedAlter` is an expected failure.

@@ -24,6 +24,7 @@ void begin_response(Response& response, ConsistencyLevel consistency, Bytes stat
   response.is_statement_prepared = is_prepared;
   response.warnings.clear();
   response.trace = {};
+  response.applied_tables.clear();
   response.error_context.operation = OperationKind::other;
   response.error_context.consistency = consistency;
 }

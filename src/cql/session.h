@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/uuid.h"
 #include "cql/marker_refresh.h"
 #include "protocol/error.h"
 #include "replication/request_trace.h"
@@ -48,6 +49,8 @@ struct ArrivalInterval {
   MonotonicTime stall_start_time = kNoDeadline;
   // See WriteTime. 0: it is assigned at the execution.
   int64_t assigned_timestamp = 0;
+  // Of a batch that is planned again: the Response::applied_tables of its earlier executions.
+  const std::vector<Uuid>* applied_tables = nullptr;
 };
 
 // What a connection has shown about the timestamps of its requests. See WriteTimeEstimator.
@@ -89,6 +92,8 @@ struct Response {
   // On failure, the details for the ERROR message. `accepts_rate_limit_error` is not changed.
   protocol::ErrorContext error_context;
   replication::RequestTrace trace;
+  // After stale_metadata: the tables whose part of a batch is complete, and must not be repeated.
+  std::vector<Uuid> applied_tables;
   // Of a read or write: the id or text of its first statement. It points into the request.
   Bytes statement;
   bool is_statement_prepared = false;

@@ -227,15 +227,40 @@ TEST_F(MissedRemovalTest, BatchesDoNotGetARemovedDefaultTtl) {
   }
 }
 
-// Its other part is stored, so it cannot be evaluated again.
-TEST_F(MissedRemovalTest, UnloggedBatchWithAnUnchangedTableFailsInsteadOfUsingTheOldTtl) {
-  ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY)"));
+TEST_F(MissedRemovalTest, UnloggedBatchGetsANewDefaultTtlAndAppendsToAnUnchangedTableOnce) {
+  ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY, l list<int>)"));
   change_schema_during_pause({&kSetDefaultTtl, 1});
-  const Result<ByteBuffer> reply = execute_query(
-      0, fmt::format("BEGIN UNLOGGED BATCH {}; INSERT INTO simulation.other (id) VALUES (2) "
-                     "APPLY BATCH",
-                     kInsertRow));
-  EXPECT_EQ(get_error_code(reply), ErrorCode::replica_failure);
+  ASSERT_OK(execute_query(
+      0,
+      fmt::format("BEGIN UNLOGGED BATCH {}; UPDATE simulation.other SET l = l + [7] WHERE id = 2 "
+                  "APPLY BATCH",
+                  kInsertRow)));
+  EXPECT_EQ(count_rows(1, kSelectRow), 1U);
+  EXPECT_EQ(count_rows_after_healing(kSelectRow), 0U);
+  const auto result = client::ResultSet::decode(
+      execute_query(1, "SELECT toJson(l) FROM simulation.other WHERE id = 2").value());
+  EXPECT_EQ(result->get_row(0)[0].get_bytes(), "[7]");
+}
+
+// An expected failure: see journal/bug-stale-table-definition.md.
+TEST_F(MissedRemovalTest, PreparedUnloggedBatchStillFailsAfterAMissedAlter) {
+  ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY)"));
+  const std::string text = fmt::format(
+      "BEGIN UNLOGGED BATCH {}; INSERT INTO simulation.other (id) VALUES (2) APPLY BATCH",
+      kInsertRow);
+  const auto execute_request = [&](const auto& request) {
+    std::vector<ByteBuffer> frames;
+    frames.push_back(make_frame(request));
+    return std::move(execute_frames(std::move(frames))[0].message);
+  };
+  const ByteBuffer prepared = execute_request(protocol::PrepareRequest{text}).value();
+  ByteReader reader(prepared);
+  protocol::read_int(reader);
+  const protocol::ExecuteRequest request{protocol::read_string(reader),
+                                         {.consistency = ConsistencyLevel::quorum}};
+  change_schema_during_pause({&kSetDefaultTtl, 1});
+  const auto error_code = get_error_code(execute_request(request));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ErrorCode::replica_failure), "error_code");
   EXPECT_EQ(count_rows_after_healing(kSelectRow), 0U);
 }
 
@@ -500,8 +525,7 @@ TEST_F(DelayedTruncationTest, ConcurrentStatementsAllSucceed) {
   EXPECT_EQ(count_failures(replies), 0U);
 }
 
-// An expected failure: see journal/bug-stale-table-definition.md.
-TEST_F(MissedRemovalTest, AlterWithoutAFaultStillFailsUnloggedBatchesOfTwoTables) {
+TEST_F(MissedRemovalTest, AlterWithoutAFaultFailsNoUnloggedBatchOfTwoTables) {
   ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY)"));
   const std::string batch = fmt::format(
       "BEGIN UNLOGGED BATCH {}; INSERT INTO simulation.other (id) VALUES (2) APPLY BATCH",
@@ -523,8 +547,7 @@ TEST_F(MissedRemovalTest, AlterWithoutAFaultStillFailsUnloggedBatchesOfTwoTables
   for (const DirectReply& reply : replies) {
     if (!reply.message) errors.insert(reply.message.error().message);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, testing::IsEmpty()),
-                          "was altered during the request");
+  EXPECT_THAT(errors, testing::IsEmpty());
 }
 
 TEST_F(MissedRemovalTest, SchemaStatementsThatWaitForEachOtherAreNotLate) {

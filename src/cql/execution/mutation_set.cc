@@ -1,6 +1,7 @@
 #include "cql/execution/mutation_set.h"
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/cluster_service.h"
 #include "model/merge.h"
@@ -50,10 +51,13 @@ bool has_written_columns(const TableSchema& table, Bytes partition) {
 
 }  // namespace
 
-MutationSet::MutationSet(ExecutionServices& services, ValueArena& arena,
-                         replication::RequestTrace& trace, OperationKind& operation)
-    : services_(services), arena_(arena), trace_(trace), operation_(operation) {
-  if (operation == OperationKind::logged_batch) operation = OperationKind::batch_log;
+MutationSet::MutationSet(ExecutionServices& services, ValueArena& arena, Response& response)
+    : services_(services),
+      arena_(arena),
+      trace_(response.trace),
+      operation_(response.error_context.operation),
+      applied_tables_(response.applied_tables) {
+  if (operation_ == OperationKind::logged_batch) operation_ = OperationKind::batch_log;
 }
 
 Result<> MutationSet::add_mutation(const TableMutation& pending) {
@@ -146,7 +150,7 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
           std::ranges::all_of(mutations_, std::bind_front(&MutationSet::is_table_retired, this));
       const Result<> conversion = co_await convert_mutations();
       if (conversion) continue;
-      if (can_replan) co_return status;
+      if (can_replan || try_list_applied_tables()) co_return status;
       status.error() = {ErrorCode::replica_failure, conversion.error().message,
                         status.error().replicas};
     }
@@ -158,14 +162,32 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
   }
 }
 
-void MutationSet::record_outcome(const TableMutation& pending, const Result<>& outcome) {
+MutationSet::Progress MutationSet::record_outcome(const TableMutation& pending,
+                                                  const Result<>& outcome) {
   const StaleWriteState state = outcome ? StaleWriteState::precedes_change
                                         : replication::get_stale_write_state(outcome.error());
-  may_be_applied_ |= state != StaleWriteState::not_stored &&
-                     (outcome || replication::is_outcome_unknown(outcome.error().code));
+  const bool may_be_stored = state != StaleWriteState::not_stored &&
+                             (outcome || replication::is_outcome_unknown(outcome.error().code));
+  may_be_applied_ |= may_be_stored;
   if (state == StaleWriteState::precedes_change && !has_lease(*pending.table)) {
     leased_tables_.push_back(pending.table->uuid);
   }
+  if (outcome) return Progress::applied;
+  return may_be_stored ? Progress::unknown : Progress::not_stored;
+}
+
+bool MutationSet::try_list_applied_tables() {
+  if (operation_ != OperationKind::unlogged_batch || progress_.empty()) return false;
+  std::map<Uuid, Progress> progress_by_table;
+  for (size_t index = 0; index < mutations_.size(); ++index) {
+    const Progress progress = progress_[index];
+    const auto entry = progress_by_table.try_emplace(mutations_[index].table->uuid, progress).first;
+    if (progress == Progress::unknown || entry->second != progress) return false;
+  }
+  for (const auto& [uuid, progress] : progress_by_table) {
+    if (progress == Progress::applied) applied_tables_.push_back(uuid);
+  }
+  return true;
 }
 
 bool MutationSet::has_lease(const TableSchema& table) const {
@@ -238,6 +260,7 @@ Task<Result<>> MutationSet::write_logged_batch() {
 
 Task<Result<>> MutationSet::write_all_mutations(replication::RequestOptions options) {
   Result<> status;
+  progress_.resize(mutations_.size(), Progress::not_stored);
   for (std::span<const TableMutation> rest = mutations_; !rest.empty() && status;) {
     std::vector<Task<Result<>>> writes;
     std::vector<replication::RequestTrace> traces(
@@ -249,7 +272,8 @@ Task<Result<>> MutationSet::write_all_mutations(replication::RequestOptions opti
     std::vector<Result<>> results = co_await when_all(std::move(writes));
     trace_.add_concurrent_parts(traces);
     for (Result<>& result : results) {
-      record_outcome(rest.front(), result);
+      Progress& progress = progress_[mutations_.size() - rest.size()];
+      progress = std::max(progress, record_outcome(rest.front(), result));
       rest = rest.subspan(1);
       if (!result && (status || is_stale(result))) status = std::move(result);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cql/execution/execution_services.h"
+#include "cql/session.h"
 #include "protocol/error.h"
 #include "replication/request_trace.h"
 
@@ -14,9 +15,8 @@ namespace widecore::cql {
 // outlive it.
 class MutationSet {
  public:
-  // `operation` is the request's kind, and is set to the step that is running.
-  MutationSet(ExecutionServices& services, ValueArena& arena, replication::RequestTrace& trace,
-              protocol::OperationKind& operation);
+  // The operation in `response` is the request's kind, and is set to the step that is running.
+  MutationSet(ExecutionServices& services, ValueArena& arena, Response& response);
 
   size_t get_remaining_bytes() const { return remaining_bytes_; }
   // The bytes of `pending` must be in the arena. Errors: invalid_argument (max_write_bytes).
@@ -33,10 +33,13 @@ class MutationSet {
   // definition.
   // Errors: timeout, replica_failure: any part may be applied. After any other, no part is visible.
   //         stale_metadata: no part was stored (StaleWriteState::not_stored), or all tables were
-  //         dropped, and may have had any part before that. The caller may plan again.
+  //         dropped, and may have had any part before that, or only the Response::applied_tables
+  //         were written. The caller may plan again.
   Task<Result<>> apply_mutations(replication::RequestOptions options);
 
  private:
+  enum class Progress : uint8_t { not_stored, unknown, applied };
+
   Task<> merge_mutations();
   // Returns whether the mutations are for the two forms of one partition key, and one of them
   // contains the other. It then comes first.
@@ -45,22 +48,27 @@ class MutationSet {
   Task<Result<>> write_all_mutations(replication::RequestOptions options);
   Task<Result<>> write_mutation(const TableMutation& pending, replication::RequestOptions options,
                                 replication::RequestTrace& trace);
-  void record_outcome(const TableMutation& pending, const Result<>& outcome);
+  Progress record_outcome(const TableMutation& pending, const Result<>& outcome);
   // Whether the request is known to have started before any later change of `table` took effect.
   bool has_lease(const TableSchema& table) const;
   bool is_table_retired(const TableMutation& pending) const;
   Task<Result<>> convert_mutations();
+  // Sets `applied_tables_`, if each table has either all of its mutations or none.
+  bool try_list_applied_tables();
 
   ExecutionServices& services_;
   ValueArena& arena_;
   replication::RequestTrace& trace_;
   protocol::OperationKind& operation_;
+  std::vector<Uuid>& applied_tables_;
   size_t remaining_bytes_ = services_.options.max_write_bytes;
   replication::RequestOptions options_;
   absl::InlinedVector<TableMutation, 1> mutations_;
   // Owns the tables and the replica maps of converted mutations.
   std::shared_ptr<const cluster::ClusterMetadata> converted_metadata_;
   absl::InlinedVector<Uuid, 1> leased_tables_;
+  // Of each of `mutations_`, over all calls of write_all_mutations().
+  std::vector<Progress> progress_;
   std::vector<std::string> key_forms_;
   bool writes_in_order_ = false;
   bool may_be_applied_ = false;

@@ -28,7 +28,8 @@ class WriteSet {
         context_{arena_, time_.latest, &services.uuid_generator},
         consistency_(consistency),
         start_time_(get_cached_time()),
-        mutations_(services, arena_, response.trace, response.error_context.operation),
+        mutations_(services, arena_, response),
+        applied_tables_(arrival.applied_tables),
         default_timestamp_(default_timestamp) {}
 
   // Sets the values for the statements that are added next.
@@ -120,6 +121,7 @@ class WriteSet {
   MonotonicTime start_time_;
   std::optional<Duration> timeout_;  // The shortest USING TIMEOUT of the request.
   MutationSet mutations_;
+  const std::vector<Uuid>* applied_tables_;  // By earlier executions of the request; may be null.
   std::optional<Timestamp> default_timestamp_;  // Only if the client has chosen one.
   uint64_t schema_epoch_ = UINT64_MAX;
 };
@@ -189,6 +191,8 @@ Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
 Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
                                        const ReplicaMap& replica_map) {
   co_await yield_if_needed();
+  if (applied_tables_ != nullptr && std::ranges::count(*applied_tables_, plan.table->uuid) != 0)
+    co_return Result<>();
   if (is_blind(plan)) co_return add_blind_statement(plan, replica_map);
   BoundModification modification = make_modification(plan);
   CO_RETURN_IF_ERROR(bind_modification(plan, modification));

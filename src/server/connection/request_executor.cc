@@ -385,7 +385,11 @@ Task<Result<>> RequestExecutor::replan_request(const Request& request, cql::Arri
   const MonotonicTime deadline = get_cached_time() + kReplanTimeout;
   const OperationKind operation = response.error_context.operation;
   bool may_be_stored = false;
+  std::vector<Uuid> applied_tables;
+  arrival.applied_tables = &applied_tables;
   while (true) {
+    applied_tables.insert(applied_tables.end(), response.applied_tables.begin(),
+                          response.applied_tables.end());
     may_be_stored |=
         replication::get_stale_write_state(refusal) != replication::StaleWriteState::not_stored;
     co_await services_.cluster.wait_for_epoch(refused_epoch + 1,
