@@ -10,5 +10,6 @@
 Making the first version current instead would break a client that prepared before the `ADD`, and change how the metadata log is applied.
 
 **Cost.** Each connection remembers up to 2,048 refused ids. A further `ALTER TYPE` extends only the new version, so the old id then fails with an ID mismatch.
+Accepting the old id for an extended type too was rejected on paper: a driver would load the new field under that id, and a later replay could give the old version another field at that index.
 
 **Tests.** `StatementIdTest.WorksAgainAfterAReplayOfTheSameMigrations`, whose last check is an expected failure for that case.
