@@ -117,17 +117,50 @@ instead of being fixed: nested integer literals for a `double` column.
 One attempt to test the automatic snapshot of a rolled-back node did not show that known issue. It deleted a row, ran `compact` after its grace period,
 rolled one node back, and dropped the table before that node started. The restore did not return the row; whether the tombstone had been purged was not checked.
 
+## Fifth review
+
+A fifth independent model, which wrote none of these tests, read the changes to existing tests after `3cfe0a8`.
+
+| Change | Verdict |
+|---|---|
+| Expected failures that became assertions: erasure, passwords, missed tables, delayed `TRUNCATE`, unlogged batches, metadata forks, list appends, scan timeouts, batch purging, a broken link | Accepted, and stricter. Where a fix refuses the request, the refusal is asserted |
+| `RecordThatOnlyAStoppedNodeHas*` | Accepted. With `gc_grace_seconds = 0` it now expects the unacknowledged batch to be dropped whole. That follows from a fix of disk use, not of safety, but is within the promise. The old assertions run with a grace period |
+| `CoordinatorWithoutReplicasStillAcceptsASupersededOriginal` was deleted | Accepted. It compared metadata; `SupersededQuorumTest` checks the answers of quorum reads. No test has a coordinator without replicas there now |
+| Three restore tests pass `allow_purged_deletions` | Accepted. Their table has no grace period, so the restore is now refused. The assertions are unchanged |
+| `LargePartitionRepairTest` counts distinct mutations | Accepted. A second copy of the same mutation shows no part of a batch |
+| `block_connection` waits 2.5 s instead of 1 s, after a first read | Accepted. Both only establish that the write is blocked, and no assertion changed |
+| The expected failure of a large partition loads three times as much | Accepted. The bug was narrowed, and the README says so |
+| `NodeGroupTest::send_query`, `StopHazardTest`, signatures, patterns of planted bugs | Accepted; no check is weaker |
+| `replica_choice_test.cc` since `eded327` | Accepted, with the reservations of the second and third review. The limits are unchanged, but the disk reads of stock routing are summed over four runs, so an excess in one run counts a quarter |
+
+The planted bug `write_without_a_lease_is_converted` passed 1,200 seeds. A successful change of the default TTL now needs all replicas, so only a write that overlaps
+the change can use the old one, and the checker allows that write either TTL. The entry now names a directed test, which fails with it.
+
+Random seeds lacked the triggers of several fixes. Each was added, and the fix was then removed to see a seed fail:
+
+| Trigger | Planted bug | Failing seed, with `--only` |
+|---|---|---:|
+| Batches on one partition, and a check that reads show them whole | `read_repair_copies_only_the_slice` | 7 |
+| A write at `ONE` through a node that missed the `DROP` of a recreated name | `name_is_reused_before_its_drop_is_saved` (all of `check_change` was skipped in this run) | 1 |
+| A cancelled replacement, with a wipe of the other copy | `rebuild_ignores_a_node_that_is_being_removed` | 20 |
+| A rollback beside a paused witness | `paused_witness_verifies_a_disk` | 88 |
+| The same beside an isolated one | `isolated_witness_verifies_a_disk` | 5 |
+| Purging beside a down node after unfinished logged batches; a copy in a partition of more than three nodes | None was planted | |
+
 ## Checks that were loosened earlier
 
 | Check | State |
 |---|---|
-| Failed writes to one partition are atomic | Restored with its fix |
-| Copies of a node in a partition, and rollbacks without a running witness | Partly restored with their fixes |
-| Upgrade tests and the Node.js driver in CI | Restored |
-| `FailureAtAnyStepNeverPurgesUnrepairedTombstone` avoids scheduled rounds | Kept. It writes past replication, and 2 of 4 seeds fail without its restarts |
-| `BatchPurgeTest` has no replica groups | Kept. With groups, three cases often miss their preconditions |
+| Failed writes to one partition are atomic | Restored with its fix. Such a batch now also writes different columns, of which one may be dropped |
+| The error of a committed but unconfirmed `DROP` is accepted | Kept. It is documented, and the table must then be absent |
+| Copies of a node in a partition, and rollbacks without a running witness | Restored, except where the README lists a bug: two copies at once, and a witness that is cut off unnoticed |
+| A second voter is lost only after the first has its vote | Kept. `recover-metadata-quorum` may lose schema changes, and has directed tests |
+| Upgrade tests and the Node.js driver in CI | Restored. They are still skipped in a checkout without the Git history |
+| `FailureAtAnyStepNeverPurgesUnrepairedTombstone` avoids scheduled rounds | Kept. It writes past replication, and 2 of 4 seeds fail without its restarts. Random seeds check the scheduled rounds |
+| `BatchPurgeTest` has no replica groups | Kept. With groups, three cases often miss their preconditions. In a later run, 18 of 19 passed, and the last missed one. Random seeds have groups, batches and purging beside a down node |
 | Reads at `ONE` beside a superseded copy | Narrowed: none is exempt while the original is paused (400 seeds pass), and `SupersededNodeTest` checks all members. The rest stays, because the bug is open and the workload does not know a read's coordinator |
-| Losses after log corruption, late requests with fast purging, the date of unread input, upgrades from 0.1.0 | Kept; their causes remain |
+| Losses after log corruption, late requests with fast purging, the date of unread input | Kept; their causes remain |
+| The audit's exemptions during an upgrade | Narrowed to an old binary of 0.1.0; they also applied to 0.2.0. The audit was not run with this change. Its tolerance for expiry was never changed |
 | The audit's scrub | Intact replicas are now checked before it. A corrupted one still needs it: an isolated node must refuse a block that it finds corrupt |
 | The audit's retries of admin commands | Kept. They run during or just after faults, where a refusal is documented. A command that fails for 300 s fails the audit |
 | The oversized row waits for recovery before its repair | Kept. A repair is refused beside a recovering replica, so the original raced with the recovery. Its assertions are unchanged |
@@ -138,4 +171,4 @@ rolled one node back, and dropped the table before that node started. The restor
 | Three limits of `LsmCostTest` | Kept; the originals fail. It measures 1.02 reads per lookup (limit before: 1), 2.4 recycled files per new one (3), and 1.95 rewrites (1.5) |
 | Two planted bugs need narrow fault kinds | Kept, and the cause is still unknown. Deterministic tests in CI catch both: `ReadTest.RowDeletedOnOneReplicaDoesNotSplitTheResult` fails with `no_short_read_protection`, and `RecoveryTest.DamagedReplicasWithTheLastCopiesOfARowWaitForTheOperator` with `last_copies_are_discarded` |
 | The differential test | [Three rules are stricter](differential-test.md) |
-| The simulation's blind spots | Not examined |
+| The simulation's blind spots | A read of a part of a batch now fails, unless it shows only the deletions. The others remain |

@@ -20,8 +20,8 @@ constexpr Duration kRecoveryTimeout = 120s;
 constexpr Duration kPollInterval = 10ms;
 // An idle witness observes four peers a second, and a cluster has at most seven nodes.
 constexpr Duration kObservationDelay = 2500ms;
-// After a pause of 5 s, a witness no longer verifies a disk alone.
-constexpr Duration kLongPauseDuration = 6s;
+// After a pause of 5 s, or once all of its peers are down, a witness verifies no disk alone.
+constexpr Duration kWitnessAbsenceDuration = 6s;
 constexpr int kLostKeyCount = 8;
 
 // Most of a log segment is sectors that were never used: zeros and a checksum.
@@ -187,26 +187,32 @@ Result<> DiskLossInjector::roll_back_without_running_witness() {
   const std::vector<size_t> nodes = cluster_.list_active_nodes();
   const size_t lagging_node = nodes[random_.draw_below(nodes.size())];
   SimulatedMachine& lagging_machine = cluster_.get_machine(lagging_node);
-  const bool is_paused = lagging_node != affected_node_ && random_.draw_bool(0.5);
-  log_info("node{} misses the lost writes; is_paused={}", lagging_node, is_paused);
-  if (is_paused) {
-    // The copy then names the process that is paused as a witness.
-    old_disks_[affected_node_] = get_affected_machine().get_disk().take_snapshot();
-    lagging_machine.pause_process();
-    simulation_.run_for(kLongPauseDuration);
-  } else {
+  using enum FaultKind;
+  // In a cluster of three, an isolated witness cannot tell that its peers keep running.
+  FaultKind absence = draw_element(random_, {power_loss, pause, isolation});
+  if (lagging_node == affected_node_ || (absence == isolation && nodes.size() < 4))
+    absence = power_loss;
+  log_info("node{} misses the lost writes: {}", lagging_node, get_fault_name(absence));
+  if (absence == isolation) RETURN_IF_ERROR(settle_cluster());
+  if (absence == power_loss) {
     lagging_machine.cut_power();
+  } else {
+    // The copy then names the absent process as a witness.
+    old_disks_[affected_node_] = get_affected_machine().get_disk().take_snapshot();
+    absence == pause ? lagging_machine.pause_process() : cluster_.isolate_node(lagging_node);
+    simulation_.run_for(kWitnessAbsenceDuration);
   }
   faults_.get_cold_keys().start_writes(kLostKeyCount, affected_node_);
   faults_.run_burst({.window = 4 * settings_.get_operation_latency(), .write_fraction = 1});
   simulation_.run_for(16 * settings_.get_operation_latency());
   last_loss_time_ = simulation_.get_elapsed_time();
-  // Otherwise a paused node reads the writes from its sockets.
+  // Otherwise it still receives the writes.
   cluster_.reset_internode_connections(lagging_node);
   for (const size_t node : nodes) {
     if (node != lagging_node) cluster_.get_machine(node).cut_power();
   }
   lagging_machine.resume_process();
+  cluster_.end_isolations();
   get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_));
   for (const size_t node : {affected_node_, lagging_node}) cluster_.start_node(node);
   simulation_.run_for(draw_duration(random_, 500ms, 8s));
