@@ -30,3 +30,15 @@ Without either it still joins: it has the same disk, settings and input as that 
 
 **Tests.** `MovedSoleSeedTest.*`, `EmptySoleSeedTest.*`, `TakeoverTest.SoleSeedWithAnEmptyDiskRejoins`, `TakeoverTest.NodeWithDataButNoMetadataFoundsNoCluster`, `test_node_founds_no_cluster_over_its_old_data`.
 For the regression: `TakeoverTest.NewClusterFormsAtTheAddressOfAStoppedMember`, `TakeoverTest.NewClusterFormsAtTheFormerAddressOfAMovedSeed`, `ReusedAddressTest.RemovedSoleSeedFoundsANewCluster`.
+
+## Several empty seeds
+
+**Found by** an independent model that tested the operator's tools. If all seeds lost their disks and started together, the lowest founded a cluster as soon as the others had denied
+having one, although members reached them. Only a sole seed waited, and only to a sole seed did the voters keep a connection. So "two seeds avoid the case" held only while one kept its disk.
+
+**Fix.** The voters keep a connection to every seed, every seed asks the nodes that connect to it, and the lowest waits from the time at which all seeds have answered. It is enough that the members reach one seed.
+
+**Cost.** Every new cluster starts 3 s later, or 0.6 s on a loopback address. The simulation omits the wait at the first start of its founder, which keeps the timing of its seeds, and so does
+`FormationTest.ThreeNodesAreVotersWhenTheyHaveStarted`, which limits the rest of the start to 1 s.
+
+**Tests.** `TakeoverTest.AllSeedsWithEmptyDisksRejoin*`.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSeedPeriod = 1s;
-constexpr Duration kSoleSeedPeriod = 100ms;
+constexpr Duration kSeedConnectionPeriod = 100ms;
 // Name resolution blocks the auxiliary thread, of whose time it gets at most one part in this many.
 constexpr int kResolutionTimeFactor = 10;
 
@@ -168,8 +168,9 @@ void AddressTracker::enforce_ownership() {
   is_ownership_enforced_ = true;
   handle_publication();
   spawn(SchedulingClass::system, run_seed_loop());
-  if (options_.seeds.size() == 1 && options_.seeds[0] != transport_.get_local_address()) {
-    spawn(SchedulingClass::system, run_sole_seed_loop());
+  const auto is_remote = [this](const SocketAddress& seed) { return !transport_.is_local({seed}); };
+  if (std::ranges::any_of(options_.seeds, is_remote)) {
+    spawn(SchedulingClass::system, run_seed_connection_loop());
   }
 }
 
@@ -264,14 +265,18 @@ Task<> AddressTracker::run_seed_loop() {
   }
 }
 
-// A sole seed that has lost its disk learns of the cluster only if a member connects to it soon.
-Task<> AddressTracker::run_sole_seed_loop() {
-  const rpc::Endpoint seed{options_.seeds[0]};
+// If all seeds have lost their disks, they learn of the cluster only if a member connects soon.
+Task<> AddressTracker::run_seed_connection_loop() {
   while (true) {
-    co_await sleep_for(kSoleSeedPeriod);
-    if (std::ranges::count(replica_.get_state().voters, get_local_node().incarnation) != 0 &&
-        !rpc_.get_peer(seed, rpc::Lane::control).is_connected() && !has_older_version(seed)) {
-      request_exchange(seed);
+    co_await sleep_for(kSeedConnectionPeriod);
+    if (std::ranges::count(replica_.get_state().voters, get_local_node().incarnation) == 0)
+      continue;
+    for (const SocketAddress& address : options_.seeds) {
+      const rpc::Endpoint seed{address};
+      if (!transport_.is_local(seed) && !rpc_.get_peer(seed, rpc::Lane::control).is_connected() &&
+          !has_older_version(seed)) {
+        request_exchange(seed);
+      }
     }
   }
 }

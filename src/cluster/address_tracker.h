@@ -68,7 +68,7 @@ class AddressTracker {
   Task<bool> is_running_elsewhere(NodeId id, SocketAddress address);
   Task<> run_requested_exchange(rpc::Endpoint peer);
   Task<> run_seed_loop();
-  Task<> run_sole_seed_loop();
+  Task<> run_seed_connection_loop();
   bool needs_seeds() const;
   const NodeInfo& get_local_node() const { return replica_.get_topology().nodes[local_node_id_]; }
 

@@ -123,15 +123,25 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
   if (options_.unresolved_seed_error && (!discovery.cluster_id || identity_.is_founding)) {
     co_return std::unexpected(*options_.unresolved_seed_error);
   }
-  if (discovery.voter_addresses.empty() && !discovery.unreachable_seed_error && is_lowest_seed() &&
-      !identity_.is_founding) {
+  if (!discovery.unreachable_seed_error && !founding_time_) {
+    founding_time_ = get_monotonic_time() + options_.founding_delay;
+  }
+  // The members may reach only a seed that is not the lowest.
+  const bool asks_contacts =
+      is_lowest_seed()
+          ? !identity_.is_founding
+          : !discovery.cluster_id && std::ranges::count(seeds_, local_node.address) != 0;
+  if (discovery.voter_addresses.empty() && !discovery.unreachable_seed_error && asks_contacts) {
     DiscoveryRequest request{.seeds = seeds_, .host_id = options_.host_id};
     if (seeds_.empty()) request.seeds = {local_node.address};
-    CO_ASSIGN_OR_RETURN(Discovery contacted,
-                        co_await discover_cluster(std::vector(contacts_.begin(), contacts_.end()),
-                                                  std::move(request)));
-    if (!discovery.cluster_id) discovery.cluster_id = contacted.cluster_id;
-    discovery.voter_addresses = std::move(contacted.voter_addresses);
+    Result<Discovery> contacted = co_await discover_cluster(
+        std::vector(contacts_.begin(), contacts_.end()), std::move(request));
+    if (contacted) {
+      if (!discovery.cluster_id) discovery.cluster_id = contacted->cluster_id;
+      discovery.voter_addresses = std::move(contacted->voter_addresses);
+    } else if (is_lowest_seed()) {
+      co_return std::unexpected(std::move(contacted.error()));
+    }
   }
   if (discovery.cluster_id) {
     CO_RETURN_IF_ERROR(co_await record_cluster_id(*discovery.cluster_id, false));
@@ -158,8 +168,8 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
         "dead member, set host_id to its id; to join as a new one, add that address to seeds; to "
         "found another cluster, run accept-data-loss on this node",
         format_socket_address(*ambiguous_contact_)));
-  } else if (seeds_.size() <= 1 && get_monotonic_time() < start_time_ + options_.founding_delay) {
-    report_wait("this node is the only seed, and founds a cluster unless a member connects soon");
+  } else if (!founding_time_ || get_monotonic_time() < *founding_time_) {
+    report_wait("no seed is a member, so this node founds a cluster unless a member connects soon");
   } else {
     CO_RETURN_IF_ERROR(co_await record_cluster_id(generate_uuid(get_random()), true));
   }

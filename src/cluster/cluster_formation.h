@@ -20,8 +20,8 @@ inline constexpr Epoch kFirstEpoch = 1;
 //
 // Only the lowest seed founds a cluster, and only after every other seed has first denied having
 // one and then durably recorded the new id. So while one seed keeps its disk, the seed list cannot
-// yield a second cluster. A seed also asks the nodes that have connected to it before it founds
-// one, and joins their cluster if that knows its seeds or its host id. If the cluster cannot tell,
+// yield a second cluster. Before that, each seed asks the nodes that have connected to it,
+// and joins their cluster if that knows its seeds or its host id. If the cluster cannot tell,
 // the operator decides.
 class ClusterFormation {
  public:
@@ -70,7 +70,8 @@ class ClusterFormation {
   const std::function<const Topology*()> find_topology_;
   const std::function<bool(NodeId)> is_node_up_;
   Semaphore identity_mutex_{1};
-  const MonotonicTime start_time_ = get_monotonic_time();
+  // ClusterOptions::founding_delay after all other seeds had first answered.
+  std::optional<MonotonicTime> founding_time_;
   std::set<SocketAddress> contacts_;  // The nodes that have connected to this one.
   // A contact that has answered with DiscoveryResponse::may_succeed_member.
   std::optional<SocketAddress> ambiguous_contact_;

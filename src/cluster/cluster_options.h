@@ -46,8 +46,8 @@ struct ClusterOptions {
   // metadata then neither founds a cluster nor joins as a new member.
   bool has_stored_data = false;
   bool allows_fields_after_recovery = false;  // Skips check_no_lost_field_is_reused().
-  // A sole seed waits this long for a member to connect before it founds a cluster. A member may
-  // first have to time out a connection attempt from before the start of the seed's machine.
+  // The lowest seed waits this long for a member to connect before it founds a cluster. A member
+  // may first have to time out a connection attempt from before the start of the seed's machine.
   Duration founding_delay = 3s;
   std::string datacenter = "datacenter1";
   std::string rack = "rack1";

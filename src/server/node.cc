@@ -244,8 +244,10 @@ std::string_view get_node_state_name(NodeState state) {
   return kNames[std::to_underlying(state)];
 }
 
-Node::Node(Configuration configuration)
-    : configuration_(std::move(configuration)), services_by_core_(get_core_count()) {}
+Node::Node(Configuration configuration, std::optional<Duration> founding_delay)
+    : configuration_(std::move(configuration)),
+      founding_delay_(founding_delay),
+      services_by_core_(get_core_count()) {}
 
 Node::~Node() = default;
 
@@ -331,6 +333,7 @@ Task<Result<>> Node::open_stores() {
 
 Task<Result<>> Node::create_replica_services() {
   cluster::ClusterOptions cluster_options = co_await make_cluster_options(configuration_);
+  if (founding_delay_) cluster_options.founding_delay = *founding_delay_;
   cluster_options.has_stored_data = co_await has_stored_data(*this);
   CO_ASSIGN_OR_RETURN(cluster_options.host_id,
                       find_configured_host_id(configuration_, get_services().security->tls.get()));

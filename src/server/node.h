@@ -72,7 +72,8 @@ bool is_setting_reloadable(std::string_view name);
 // Ownership: core 0. Once started, it must live until the process ends.
 class Node {
  public:
-  explicit Node(Configuration configuration);
+  // `founding_delay` overrides the default of ClusterOptions::founding_delay.
+  explicit Node(Configuration configuration, std::optional<Duration> founding_delay = {});
   ~Node();
 
   // Recovers the data, founds or joins the cluster, and completes when the node serves CQL. After
@@ -119,6 +120,7 @@ class Node {
   std::vector<Service*> collect_services(std::unique_ptr<Service> CoreServices::* member) const;
 
   Configuration configuration_;
+  const std::optional<Duration> founding_delay_;
   NodeState state_ = NodeState::starting;
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<convergence::RepairScheduler> repair_scheduler_;

@@ -158,12 +158,18 @@ void TestCluster::start_node(size_t index) {
   if (member.machine->is_running() || member.is_retired) return;
   member.node = nullptr;
   member.is_terminating = false;
-  member.machine->start_process([&member, configuration = make_configuration(index)]() -> Task<> {
-    server::Node node(configuration);
-    member.node = &node;
-    member.first_core = &node.get_services();
-    co_await node.run_until_terminated();
-  });
+  // No cluster exists at the first start of the lowest seed, so tests need not wait for one.
+  std::optional<Duration> founding_delay;
+  if (index == 0 && !std::exchange(has_founder_started_, true) && members_.size() > 1) {
+    founding_delay = Duration::zero();
+  }
+  member.machine->start_process(
+      [&member, founding_delay, configuration = make_configuration(index)]() -> Task<> {
+        server::Node node(configuration, founding_delay);
+        member.node = &node;
+        member.first_core = &node.get_services();
+        co_await node.run_until_terminated();
+      });
 }
 
 void TestCluster::start_all_nodes() {

@@ -112,6 +112,7 @@ class TestCluster {
   SimulatedMachine& client_machine_;
   std::set<size_t> isolated_nodes_;
   size_t spare_machine_count_ = 0;
+  bool has_founder_started_ = false;
 };
 
 }  // namespace widecore::simulation

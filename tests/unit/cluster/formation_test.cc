@@ -34,6 +34,7 @@ TEST(FormationTest, SingleNodeFoundsClusterWithoutSeeds) {
 
 TEST(FormationTest, ThreeNodesAreVotersWhenTheyHaveStarted) {
   TestCluster cluster(1, 3);
+  cluster.nodes[0].options.founding_delay = 0s;
   for (TestNode& node : cluster.nodes) TestCluster::start_node(node);
   for (TestNode& node : cluster.nodes) ASSERT_OK(cluster.wait_for_start(node));
   EXPECT_LT(cluster.simulation.get_elapsed_time(), 1s);

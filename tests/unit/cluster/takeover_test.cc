@@ -115,6 +115,38 @@ TEST(TakeoverTest, SoleSeedWithAnEmptyDiskRejoins) {
   }
 }
 
+// Nodes 0 and 1 are the seeds. They lose their disks, and start together.
+void expect_empty_seeds_to_rejoin(uint64_t seed, bool is_lowest_seed_cut_off) {
+  SCOPED_TRACE(seed);
+  TestCluster cluster(seed, 6, 1);
+  std::deque<TestNode>& nodes = cluster.nodes;
+  for (TestNode& node : nodes) node.options.seeds.resize(2);
+  start_with_table(cluster, 3);
+  for (const size_t index : {0, 1}) {
+    nodes[index].machine->cut_power();
+    nodes[index].machine->get_disk().wipe_contents();
+  }
+  for (size_t index = 2; index < nodes.size() && is_lowest_seed_cut_off; ++index) {
+    cluster.simulation.partition_machines(*nodes[0].machine, *nodes[index].machine);
+  }
+  cluster.simulation.run_for(1700ms * seed);
+  for (const size_t index : {0, 1}) TestCluster::start_node(nodes[index]);
+  cluster.simulation.run_for(10s);
+  cluster.simulation.heal_network();
+  for (const size_t index : {0, 1}) {
+    ASSERT_OK(cluster.wait_for_start(nodes[index]));
+    EXPECT_NE(nodes[index].get_metadata().get_schema().find_table("features", "users"), nullptr);
+  }
+}
+
+TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoin) {
+  for (uint64_t seed = 0; seed < 6; ++seed) expect_empty_seeds_to_rejoin(seed, false);
+}
+
+TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinIfMembersReachOnlyTheSecond) {
+  for (uint64_t seed = 0; seed < 6; ++seed) expect_empty_seeds_to_rejoin(seed, true);
+}
+
 TEST(TakeoverTest, NewClusterFormsAtTheAddressOfAStoppedMember) {
   // Node 2 is a seed of the old cluster, and node 3 is not.
   for (const auto& [index, seed_count] : {std::pair(2, 2), std::pair(3, 2), std::pair(3, 1)}) {
