@@ -471,9 +471,18 @@ Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& 
     }
     for (const TokenSpan span : spans) {
       has_new_damage |= !known_damage.overlaps_span(part.table_id, span);
+      // The present disk can lack a round's epoch only until a replica raises that round's fence.
+      const auto is_fenced = [](const RangePurgeState& local, const RangePurgeState& remote) {
+        return remote.min_copy_epoch > local.epoch;
+      };
+      const bool predates_purge_round =
+          !context_.purge.get_state().list_matching_spans(peer_state, span, is_fenced).empty();
       // If the disk is an old copy, the peer's observation has added a loss that is not redundant.
-      context_.add_loss_on_all_cores(
-          {.table_id = part.table_id, .span = span, .is_damaged = true, .is_redundant = true});
+      context_.add_loss_on_all_cores({.table_id = part.table_id,
+                                      .span = span,
+                                      .is_damaged = true,
+                                      .is_redundant = true,
+                                      .predates_purge_round = predates_purge_round});
     }
   }
   if (!is_behind) co_return Result<>();

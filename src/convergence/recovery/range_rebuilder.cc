@@ -332,7 +332,7 @@ Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
       if (is_ready.value_or(false) && !job.range.is_gained &&
           delivered_backlogs.emplace(job.loss.core, job.sources).second) {
         const std::vector<NodeId> holders = select_current_replicas(job.range, job.sources);
-        const Result<> delivered =
+        const Result<bool> delivered =
             co_await wait_for_delivery_to_sources(context_, job.loss, holders);
         if (!delivered) is_ready = std::unexpected(delivered.error());
       }
@@ -346,6 +346,7 @@ Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
     if (!job.has_all_sources && !accepts_data_loss) continue;
     std::erase(context_.state.losses, job.loss);
     job.loss.is_damaged = false;
+    job.loss.predates_purge_round = false;
     context_.add_loss(job.loss);
   }
   if (!accepts_data_loss) std::erase_if(jobs, [](const Job& job) { return !job.has_all_sources; });
@@ -373,9 +374,15 @@ Task<Result<>> RangeRebuilder::discard_gained_spans(std::vector<Job>& jobs) {
 Task<Result<bool>> RangeRebuilder::discard_if_safe(const Job& job) {
   const std::vector<NodeId> intact_sources = list_intact_sources(job);
   const auto is_intact = [&](NodeId id) { return std::ranges::count(intact_sources, id) != 0; };
-  if (job.range.is_gained ||
-      cluster::intersects_all_quorums(context_.get_metadata()->get_topology(), *job.range.placement,
-                                      job.loss.span.last, is_intact)) {
+  bool is_safe = job.range.is_gained || cluster::intersects_all_quorums(
+                                            context_.get_metadata()->get_topology(),
+                                            *job.range.placement, job.loss.span.last, is_intact);
+  // A write below a quorum may be stored only here.
+  if (is_safe && !job.range.is_gained && !job.loss.predates_purge_round) {
+    CO_ASSIGN_OR_RETURN(is_safe,
+                        co_await wait_for_delivery_to_sources(context_, job.loss, intact_sources));
+  }
+  if (is_safe) {
     CO_RETURN_IF_ERROR(co_await discard_span(job.loss));
     co_return true;
   }
@@ -389,7 +396,7 @@ Task<Result<bool>> RangeRebuilder::discard_if_safe(const Job& job) {
     co_return true;
   }
   wait_reason_ =
-      "several replicas have lost data, and this one has rows that no intact replica has; see the "
+      "this replica has lost data, and has rows that no intact replica has; to keep them, see the "
       "admin command accept-data-loss";
   co_return false;
 }

@@ -59,10 +59,13 @@ struct Loss {
   // True if the loss has removed no write from a quorum: the node never had the data, or all other
   // replicas have it or get it from the local commit log.
   bool is_redundant = false;
-  WIDECORE_FIELDS(core, table_id, span, is_damaged, is_redundant)
+  // True if a purge round has repaired the other replicas from a later state of this disk.
+  bool predates_purge_round = false;
+  WIDECORE_FIELDS(core, table_id, span, is_damaged, is_redundant, predates_purge_round)
 
   auto get_sort_key() const {
-    return std::tuple(table_id, span.first, span.last, core, is_damaged, is_redundant);
+    return std::tuple(table_id, span.first, span.last, core, is_damaged, is_redundant,
+                      predates_purge_round);
   }
   bool operator==(const Loss&) const = default;
 };

@@ -28,7 +28,8 @@ Task<Result<bool>> check_redundancy(const RecoveryCore& core, const Loss& loss, 
 }
 
 // One complete source is enough, so a source with a full disk does not delay the rebuild.
-Task<Result<>> wait_for_source_cursors(const RecoveryCore& core, std::span<const NodeId> sources) {
+Task<Result<bool>> wait_for_source_cursors(const RecoveryCore& core,
+                                           std::span<const NodeId> sources) {
   const storage::LogSequence last_sequence = core.store->get_durable_sequence();
   const replication::CatchUpService& catch_up = core.coordinator->get_catch_up();
   const auto has_no_backlog = [&](NodeId id) {
@@ -46,7 +47,7 @@ Task<Result<>> wait_for_source_cursors(const RecoveryCore& core, std::span<const
     }
     co_await sleep_for(kDeliveryPollPeriod);
   }
-  co_return Result<>();
+  co_return std::ranges::any_of(sources, has_all_writes);
 }
 
 }  // namespace
@@ -71,8 +72,8 @@ Task<Result<>> wait_for_delivery(RecoveryContext& context, const Loss& loss, Nod
   co_return Result<>();
 }
 
-Task<Result<>> wait_for_delivery_to_sources(RecoveryContext& context, const Loss& loss,
-                                            std::span<const NodeId> sources) {
+Task<Result<bool>> wait_for_delivery_to_sources(RecoveryContext& context, const Loss& loss,
+                                                std::span<const NodeId> sources) {
   co_return co_await run_on_core(
       loss.core, [&] { return wait_for_source_cursors(context.cores[loss.core], sources); });
 }

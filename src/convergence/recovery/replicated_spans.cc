@@ -106,6 +106,7 @@ std::vector<Loss> split_losses(std::span<const Loss> losses,
               .first->second;
       part.is_damaged |= loss.is_damaged;
       part.is_redundant &= loss.is_redundant;
+      part.predates_purge_round |= loss.predates_purge_round;
     }
   }
   std::vector<Loss> result;

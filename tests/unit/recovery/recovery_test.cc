@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
 #include "convergence/repair/repair_service.h"
 #include "runtime/unix_time.h"
@@ -527,6 +529,89 @@ TEST_F(RecoveryTest, DamagedReplicasWithADroppedBacklogProceedIfAnIntactOneHasTh
   restart_with_two_damaged_nodes();
   EXPECT_FALSE(get_status().is_recovering());
   for (const size_t index : {0, 1}) EXPECT_EQ(read_from_store(index, "key"), row_);
+}
+
+// Node 1 is the only damaged replica. Without its cursors, it marks both others for repair.
+class DroppedBacklogRecoveryTest : public RecoveryTest {
+ protected:
+  void restart_with_damage() {
+    machines_[1]->cut_power();
+    get_disk().corrupt_byte("/data/core0/catch_up_cursors", 14);
+    get_disk().corrupt_byte("/data/recovery_state", 14);
+    restart_node(1);
+    simulation_.run_for(10s);
+  }
+};
+
+TEST_F(DroppedBacklogRecoveryTest, KeepsTheLastCopyOfAWriteAtOne) {
+  ASSERT_OK(synchronize_ring(0));
+  write_to_store(1, "key", row_);
+  restart_with_damage();
+  EXPECT_EQ(read_from_store(1, "key"), row_);
+  EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("accept-data-loss"));
+  EXPECT_OK(
+      run_on_node(1, 0, [](CoreServices& node) { return node.recovery->accept_data_loss(); }));
+  simulation_.run_for(10s);
+  for (const size_t index : {0, 1, 2}) EXPECT_EQ(read_from_store(index, "key"), row_);
+}
+
+TEST_F(DroppedBacklogRecoveryTest, ProceedsIfAnIntactReplicaHasItsRows) {
+  ASSERT_OK(synchronize_ring(0));
+  for (const size_t index : {1, 2}) write_to_store(index, "key", row_);
+  restart_with_damage();
+  EXPECT_FALSE(get_status().is_recovering());
+  EXPECT_EQ(read_from_store(1, "key"), row_);
+}
+
+TEST_F(DroppedBacklogRecoveryTest, DiskFromBeforeAPurgeRoundDropsPurgedRows) {
+  write_to_store(1, "deleted", row_);
+  const auto snapshot = get_disk().take_snapshot();
+  discard_all_rows(1);
+  ASSERT_OK(synchronize_ring(0));
+  restore_disk(snapshot);
+  get_disk().corrupt_byte("/data/core0/catch_up_cursors", 14);
+  restart_node(1);
+  simulation_.run_for(10s);
+  EXPECT_FALSE(get_status().is_recovering());
+  for (const size_t index : {0, 1, 2}) EXPECT_NE(read_from_store(index, "deleted"), row_);
+}
+
+// The rebuild waits for node 2, while node 1 learns the purge state of node 0.
+class OldDiskWithoutCursorsTest : public RecoveryTest {
+ protected:
+  void SetUp() override {
+    RecoveryTest::SetUp();
+    write_to_store(1, "deleted", row_);
+    const auto snapshot = get_disk().take_snapshot();
+    discard_all_rows(1);
+    ASSERT_OK(synchronize_ring(0));
+    const NodeId first_node_id = get_node_id(0);
+    machines_[2]->cut_power();
+    restore_disk(snapshot);
+    restart_node(1);
+    ASSERT_OK(run_on_node(
+        1, 0, [&](CoreServices& node) { return node.purge->learn_from_peer(first_node_id); }));
+  }
+  void restart_without_cursors() {
+    machines_[1]->cut_power();
+    get_disk().corrupt_byte("/data/core0/catch_up_cursors", 14);
+    restart_node(1);
+    restart_node(2);
+    simulation_.run_for(10s);
+  }
+};
+
+TEST_F(OldDiskWithoutCursorsTest, DropsPurgedRowsAfterAnotherRestart) {
+  restart_without_cursors();
+  EXPECT_FALSE(get_status().is_recovering());
+  for (const size_t index : {0, 1, 2}) EXPECT_NE(read_from_store(index, "deleted"), row_);
+}
+
+TEST_F(OldDiskWithoutCursorsTest, KnownIssueDiscardsALaterWriteThatNoLogHolds) {
+  write_to_store(1, "key", row_);
+  restart_without_cursors();
+  ASSERT_FALSE(get_status().is_recovering());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_from_store(1, "key"), row_), "row_");
 }
 
 // The parameter is the number of replicas in the first of two datacenters, out of four.
