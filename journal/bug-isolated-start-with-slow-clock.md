@@ -16,3 +16,14 @@ in unverified ranges: a range with one replica is always verified.
 **Cost.** A node that restarts alone refuses writes at `ANY` and `ONE`, also to tables with one replica. `status` then says that it waits for a peer's clock.
 
 **Tests.** `WrongClockTest.*StartsIsolated*`.
+
+## Two nodes that confirm each other
+
+**Found by** a model's reading of the code, and reproduced in the simulator: two of five nodes started an hour slow behind a partition, and each accepted the other's clock.
+
+**Fix.** A clock is verified once it agrees with a majority of the compared members, or with a peer whose clock is verified. The second case keeps rolling restarts working beside a dead datacenter.
+A reading says whether its clock is verified; that of an earlier release counts as verified.
+
+**Cost.** If at most half of the nodes start and reach no running one, they refuse writes until more start, or until `accept-data-loss` on one of them.
+
+**Tests.** `MinorityClockTest.*`.

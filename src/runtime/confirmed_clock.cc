@@ -26,6 +26,11 @@ void ConfirmedClock::raise_offset(Duration offset) {
   offsets_->confirmed = std::max(offsets_->confirmed, offset);
 }
 
+void ConfirmedClock::limit_offset_to_wall_clock() {
+  const Duration offset = get_offset();
+  offsets_->confirmed = offset;
+}
+
 ConfirmedClock::State ConfirmedClock::get_state() {
   get_offset();
   const MonotonicTime now = get_monotonic_time();

@@ -33,6 +33,8 @@ class ConfirmedClock {
   Duration get_offset();
   // Trusts the wall clock up to `offset`, which another ConfirmedClock has confirmed.
   void raise_offset(Duration offset);
+  // Distrusts any time after the present reading of the wall clock.
+  void limit_offset_to_wall_clock();
   // Trusts the next reading of the wall clock.
   void reset_offsets() { offsets_.reset(); }
 

@@ -32,7 +32,7 @@ struct ClockEstimate {
   Duration margin{};
   std::optional<Majority> majority;          // Absent if no peer has answered.
   std::optional<Duration> confirmed_offset;  // Of the ConfirmedClock; absent at the start.
-  // The cluster has other members, and this process has not read the clock of any.
+  // The cluster has other members, and they have not verified the clock of this process.
   bool needs_peer_clock = false;
 };
 

@@ -18,6 +18,7 @@ constexpr size_t kMinReadingCount = 4;
 // This also bounds the error of a reading.
 constexpr Duration kCallTimeout = 500ms;
 constexpr Duration kStepCheckInterval = 1s;
+constexpr Duration kSavePollInterval = 10ms;
 constexpr Duration kMinStep = 250ms;
 constexpr Duration kMaxMeasurementInterval = 30s;
 
@@ -25,7 +26,8 @@ constexpr Duration kMaxMeasurementInterval = 30s;
 struct ClockReading {
   Duration wall_time{};
   std::optional<Duration> confirmed_time;
-  WIDECORE_FIELDS(wall_time, confirmed_time)
+  bool is_verified = true;  // Whether the node dates writes by `wall_time`.
+  WIDECORE_FIELDS(wall_time, confirmed_time, is_verified)
 };
 
 struct ClockRequest {
@@ -75,6 +77,7 @@ std::vector<NodeId> select_peers(const cluster::ClusterService& cluster) {
 struct PeerOffsets {
   Duration wall{};
   std::optional<Duration> confirmed;
+  bool is_verified = true;
 };
 
 template <typename Request>
@@ -110,7 +113,8 @@ Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpo
     }
     co_return co_await measure_legacy_peer(rpc, endpoint);
   }
-  PeerOffsets offsets{subtract_monotonic_time(reading->wall_time)};
+  PeerOffsets offsets{.wall = subtract_monotonic_time(reading->wall_time),
+                      .is_verified = reading->is_verified};
   if (reading->confirmed_time)
     offsets.confirmed = subtract_monotonic_time(*reading->confirmed_time);
   co_return offsets;
@@ -142,6 +146,8 @@ Task<Result<>> ClusterClock::load_state(WallSeconds min_write_time) {
   rpc_.register_call_handler<ClockRequest>(
       [this](rpc::Endpoint /*source*/, ClockRequest /*request*/) -> Task<Result<ClockReading>> {
         ClockReading reading{get_wall_time().time_since_epoch()};
+        reading.is_verified =
+            !needs_peer_clock_ && estimate_.is_current_offset(measure_wall_offset());
         if (has_confirmed_time_) {
           reading.confirmed_time =
               get_monotonic_time().time_since_epoch() + confirmed_clock_.get_offset();
@@ -173,12 +179,20 @@ Task<> ClusterClock::reset_offsets() {
   co_await publish_estimate();
 }
 
+Task<> ClusterClock::lower_confirmed_time() {
+  confirmed_clock_.limit_offset_to_wall_clock();
+  co_await publish_estimate();
+  while (is_saving_) co_await sleep_for(kSavePollInterval);
+  co_await save_state();
+}
+
 Task<> ClusterClock::measure_first_peer(NodeId peer) {
   if (!estimate_.needs_peer_clock) co_return;
   const Result<PeerOffsets> offsets =
       co_await measure_peer(rpc_, cluster_.get_metadata()->get_node(peer).get_endpoint());
   if (!offsets) co_return;
   peer_offsets_[peer] = offsets->wall;
+  is_peer_verified_[peer] = offsets->is_verified;
   co_await publish_estimate();
 }
 
@@ -197,7 +211,8 @@ Task<> ClusterClock::run_measurement_loop() {
     for (bool is_due = false; !is_due;) {
       co_await sleep_for(kStepCheckInterval);
       is_due = get_monotonic_time() >= end_time;
-      if (is_due || !are_all_measured || !estimate_.is_current_offset(local_offset_) ||
+      if (is_due || !are_all_measured || needs_peer_clock_ ||
+          !estimate_.is_current_offset(local_offset_) ||
           std::chrono::abs(measure_wall_offset() - local_offset_) > kMinStep) {
         are_all_measured = co_await measure_peers();
       }
@@ -227,6 +242,7 @@ Task<bool> ClusterClock::measure_peers() {
   for (size_t index = 0; index < peers.size(); ++index) {
     if (!outcomes[index]) continue;
     peer_offsets_[peers[index]] = outcomes[index]->wall;
+    is_peer_verified_[peers[index]] = outcomes[index]->is_verified;
     confirmed_offset = std::max(confirmed_offset, outcomes[index]->confirmed);
   }
   const bool had_confirmed_time = std::exchange(has_confirmed_time_, true);
@@ -264,6 +280,18 @@ ClockEstimate::Majority ClusterClock::compute_majority() {
   return {lower + kCallTimeout, upper};
 }
 
+// Nodes that start together behind a partition may share a wrong time server.
+bool ClusterClock::can_verify_local_clock() const {
+  size_t agreeing_count = 1;
+  for (const auto& [peer, offset] : peer_offsets_) {
+    if (local_offset_ < offset - margin_ || local_offset_ > offset + kCallTimeout + margin_)
+      continue;
+    if (is_peer_verified_.at(peer)) return true;
+    ++agreeing_count;
+  }
+  return 2 * agreeing_count > select_peers(cluster_).size() + 1;
+}
+
 Task<> ClusterClock::publish_estimate() {
   local_offset_ = measure_wall_offset();
   // A slow local clock must not lower the stamps of the writes that other nodes coordinate.
@@ -271,12 +299,13 @@ Task<> ClusterClock::publish_estimate() {
       confirmed_clock_.get_state().confirmed_time - get_monotonic_time().time_since_epoch();
   estimate_ = {.margin = margin_};
   if (!peer_offsets_.empty()) {
-    needs_peer_clock_ = false;
+    if (needs_peer_clock_ && can_verify_local_clock()) needs_peer_clock_ = false;
     estimate_.majority = compute_majority();
     confirmed_offset = std::min(confirmed_offset, estimate_.majority->min_offset);
   }
   estimate_.confirmed_offset = confirmed_offset;
-  estimate_.needs_peer_clock = needs_peer_clock_;
+  // A clock that the readings contradict is reported as wrong instead.
+  estimate_.needs_peer_clock = needs_peer_clock_ && estimate_.is_current_offset(local_offset_);
   return publish_estimate_(estimate_);
 }
 

@@ -35,9 +35,11 @@ class ClusterClock {
   WallSeconds get_median_seconds();
   // Discards all readings, and trusts the present one of the local wall clock.
   Task<> reset_offsets();
+  // Lowers the confirmed time to the wall clock, so that another forward step is not trusted.
+  Task<> lower_confirmed_time();
   // Call when `peer` has answered, so that writes need not wait for the next periodic measurement.
   Task<> measure_first_peer(NodeId peer);
-  // Lets the node date writes although it has read no peer's clock.
+  // Lets the node date writes although no peer has verified its clock.
   Task<> accept_missing_peers();
 
  private:
@@ -45,6 +47,8 @@ class ClusterClock {
   // Returns false if one of the peers has never answered, and should be asked again soon.
   Task<bool> measure_peers();
   ClockEstimate::Majority compute_majority();
+  // Whether the local clock agrees with a verified one, or with a majority of all compared members.
+  bool can_verify_local_clock() const;
   Task<> publish_estimate();
   Task<> save_state();
 
@@ -61,7 +65,8 @@ class ClusterClock {
   // The last reading of each wall clock, minus the local monotonic clock.
   Duration local_offset_{};
   std::map<NodeId, Duration> peer_offsets_;
-  std::optional<Duration> agreed_offset_;  // Of the last majority without a tie.
+  std::map<NodeId, bool> is_peer_verified_;  // At its last reading.
+  std::optional<Duration> agreed_offset_;    // Of the last majority without a tie.
   ClockEstimate estimate_;
 };
 

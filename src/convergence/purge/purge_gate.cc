@@ -84,7 +84,8 @@ Duration PurgeGate::get_clock_correction() const {
 Result<> PurgeGate::check_local_clock() const {
   if (needs_peer_clock()) [[unlikely]] {
     return make_error(ErrorCode::not_ready,
-                      "this node dates no write until it has compared its clock with a peer's; see "
+                      "this node dates no write until it has compared its clock with a peer's that "
+                      "is verified, or with those of most nodes; see "
                       "the admin command accept-data-loss");
   }
   // The second reading rules out a pause of the process during the first.

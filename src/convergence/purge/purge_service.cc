@@ -424,6 +424,7 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeResetRequest requ
     co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
   }
   CO_RETURN_IF_ERROR(co_await merge_state(PurgeState(request.reset)));
+  co_await clock_.lower_confirmed_time();
   co_return std::monostate();
 }
 

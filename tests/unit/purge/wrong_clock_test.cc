@@ -200,6 +200,23 @@ TEST_F(WrongClockTest, ResetOfAFutureFenceAdmitsOnlyNewWrites) {
   EXPECT_THAT(list_problems(0), IsEmpty());
 }
 
+TEST_F(WrongClockTest, StepAfterAResetIsNotTrusted) {
+  for (const bool restarts : {false, true}) {
+    SCOPED_TRACE(restarts);
+    advance_clocks(40 * 24h);
+    simulation.run_for(1min);
+    ASSERT_OK(run_round("a"));
+    clock_offset = {};
+    step_all_clocks(0s);
+    ASSERT_TRUE(reset_fences().value());
+    if (restarts) restart_nodes({0, 1, 2}, 0s);
+    step_all_clocks(20 * 24h);
+    ASSERT_OK(run_round("a"));
+    step_all_clocks(0s);
+    ASSERT_GT(measure_horizon_age(0), 0s);
+  }
+}
+
 TEST_F(WrongClockTest, NodeThatCopiesNoRangeLearnsTheReset) {
   advance_clocks(40 * 24h);
   ASSERT_OK(run_round("a"));
@@ -306,6 +323,56 @@ TEST(ClockMajorityTest, MinorityWithConsecutiveIdsOutvotesNoNode) {
       return cluster.get_first_core(node).purge_gate->check_local_clock();
     });
     EXPECT_EQ(outcome.has_value(), has_correct_clock(node)) << node;
+  }
+}
+
+// Nodes 0 and 1 of five are cut off together.
+class MinorityClockTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.start_all_nodes();
+    simulation.run_for(10s);
+    for (const size_t node : {0, 1}) {
+      for (const size_t other : {2, 3, 4}) {
+        simulation.partition_machines(cluster.get_machine(node), cluster.get_machine(other));
+      }
+    }
+  }
+  void restart_nodes(std::initializer_list<size_t> nodes, Duration clock_error) {
+    for (const size_t node : nodes) {
+      cluster.get_machine(node).kill_process();
+      cluster.get_machine(node).set_clock_skew(clock_error);
+    }
+    cluster.start_all_nodes();
+    simulation.run_for(30s);
+  }
+  Result<> check_clock(size_t node) {
+    return simulation.run_task(cluster.get_machine(node), [&] {
+      return cluster.get_first_core(node).purge_gate->check_local_clock();
+    });
+  }
+
+  Simulation simulation{1};
+  const simulation::Settings settings{.core_counts = {1, 1, 1, 1, 1},
+                                      .storage_memory_percent = 10,
+                                      .max_disk_latency = 400us,
+                                      .request_timeout = 1s};
+  simulation::TestCluster cluster{simulation, settings};
+};
+
+TEST_F(MinorityClockTest, NodesThatStartTogetherDoNotConfirmEachOther) {
+  restart_nodes({0, 1}, -1h);
+  for (const size_t node : {0, 1}) EXPECT_FALSE(check_clock(node));
+  simulation.heal_network();
+  for (const size_t node : {0, 1}) cluster.get_machine(node).set_clock_skew(0s);
+  simulation.run_for(5s);
+  for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
+}
+
+TEST_F(MinorityClockTest, RunningPeerConfirmsARestartedNode) {
+  for (const size_t node : {0, 1, 0}) {
+    restart_nodes({node}, 0s);
+    EXPECT_OK(check_clock(node));
   }
 }
 
