@@ -42,3 +42,7 @@ its own restart (`FiveVoterForkTest.LostMajorityServesUntilItReachesARecoveredNo
 
 **Tests.** `QuorumRecoveryTest.*`, `FiveVoterForkTest.AtMostOneOfTwoConcurrentRecoveriesSucceeds`, `FiveVoterForkTest.DivergedMajorityStopsAfterARecovery`,
 `FiveVoterForkTest.RecoveryOnARemovedNodeStopsNoMember`, `MetadataForkTest.RecoveryStopsNoNodeOfAnotherCluster`, `test_survivor_of_two_lost_disks_recovers_the_quorum`.
+
+**A comment timed out after a recovery,** found by a model's reading of the code. The recovery skips column ids, which is an unconfirmed change of every table while the lost nodes form a quorum, and each
+statement waited for the earlier changes of its table. A statement that only sets options on which no request depends repeats no such change, and no longer waits.
+Test: `RemovalBarrierTest.CommentDoesNotWaitForTheNodesOfALostMetadataQuorum`.

@@ -45,6 +45,14 @@ bool drops_or_renames(const SchemaChange& change) {
   return type == nullptr || !type->renamed_fields.empty();
 }
 
+// Whether `change` only sets table options on which no request depends.
+bool sets_only_passive_options(const SchemaChange& change) {
+  const auto* table = std::get_if<AlterTable>(&change);
+  return table != nullptr && table->added_columns.empty() && table->dropped_columns.empty() &&
+         table->renamed_columns.empty() && !table->options.contains("default_time_to_live") &&
+         !table->options.contains("read_repair");
+}
+
 // Returns what all replicas must save before `change` succeeds, if it sets the names or the
 // default TTL with which writes are evaluated. `pending` and `version` are from after `change`. A
 // repetition changes nothing, so the earlier removals of its tables count too.
@@ -285,6 +293,7 @@ Task<Result<>> RemovalBarrier::check_drop_is_saved(const Removal& drop) {
 
 Task<Result<>> RemovalBarrier::wait_for_removals(const SchemaChange& change,
                                                  MonotonicTime deadline) {
+  if (sets_only_passive_options(change)) co_return Result<>();
   for (const Removal& removal :
        replica_.get_removals().list_removals(change, *replica_.get_state().schema)) {
     CO_RETURN_IF_ERROR(co_await wait_for_removal(removal, deadline));

@@ -255,6 +255,32 @@ Result<std::shared_ptr<const Topology>> change_replication(const MetadataVersion
   return topology;
 }
 
+// A new class takes effect without a transition. LOCAL_QUORUM is a majority of all replicas with
+// SimpleStrategy, which must intersect the majority of each datacenter.
+Result<> check_class_change(const Topology& topology, const KeyspaceSchema& keyspace,
+                            const ReplicationSettings& settings) {
+  if (keyspace.tables.empty() || keyspace.replication.strategy == settings.strategy) return {};
+  const bool is_simple = settings.strategy == ReplicationStrategy::simple;
+  const ReplicationSettings& simple = is_simple ? settings : keyspace.replication;
+  const ReplicationSettings& by_datacenter = is_simple ? keyspace.replication : settings;
+  const ReplicaMap placement(std::make_shared<const TokenRing>(topology.list_ring_nodes()),
+                             settings);
+  // Every range has the same number of replicas in each datacenter.
+  const std::span<const NodeId> replicas = placement.get_range_replicas(0);
+  for (const NodeId id : replicas) {
+    const std::string& datacenter = topology.nodes[id].datacenter;
+    const size_t quorum_size = simple.replication_factor / 2 + 1;
+    const size_t local_quorum_size = by_datacenter.get_datacenter_factor(datacenter) / 2 + 1;
+    if (quorum_size + local_quorum_size > replicas.size()) continue;
+    return make_error(ErrorCode::invalid_configuration,
+                      "the replication class of keyspace {} cannot change, because LOCAL_QUORUM "
+                      "reads could miss earlier writes: {} of its {} replicas need not include one "
+                      "of {} in datacenter {}; copy its tables to a new keyspace",
+                      keyspace.name, quorum_size, replicas.size(), local_quorum_size, datacenter);
+  }
+  return {};
+}
+
 Result<> add_operation(Topology& topology, MetadataVersion& /*version*/,
                        const DecommissionNode& change) {
   RETURN_IF_ERROR(check_is_participant(topology, change.node));
@@ -328,6 +354,11 @@ Result<MetadataVersion> apply_schema_change(const MetadataVersion& current,
 }
 
 Result<> check_proposal(const MetadataVersion& current, const MetadataVersion& next) {
+  for (const auto& [name, keyspace] : current.schema->keyspaces) {
+    if (const KeyspaceSchema* altered = next.schema->find_keyspace(name)) {
+      RETURN_IF_ERROR(check_class_change(*current.topology, *keyspace, altered->replication));
+    }
+  }
   if (!current.topology->is_moving_data() || !next.topology->is_moving_data()) return {};
   for (const auto& [name, old_settings] : current.topology->transition->old_replication) {
     const auto keyspace = next.schema->find_keyspace(name);

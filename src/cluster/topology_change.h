@@ -88,7 +88,8 @@ Result<MetadataVersion> apply_schema_change(const MetadataVersion& current,
 
 // The rules that a proposer checks before it proposes the change from `current` to `next`. Older
 // versions apply the log without them.
-// Errors: invalid_configuration: the keyspace has already changed in the running transition.
+// Errors: invalid_configuration: the keyspace has already changed in the running transition, or
+//         its new replication class has quorums that miss those of the old one.
 //         invalid_argument: too few nodes would remain for the new factor of such a keyspace.
 Result<> check_proposal(const MetadataVersion& current, const MetadataVersion& next);
 

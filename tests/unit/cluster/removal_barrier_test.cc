@@ -155,6 +155,38 @@ TEST_F(RemovalBarrierTest, OtherChangesDoNotWaitForAStaleQuorum) {
   EXPECT_EQ(get_error_code(change_schema(DropKeyspace{"other"})), ErrorCode::not_found);
 }
 
+TEST_F(RemovalBarrierTest, CommentDoesNotWaitForTheNodesOfALostMetadataQuorum) {
+  start_cluster(3);
+  const std::set<NodeId> lost_nodes = {get_node(1).get_id(), get_node(2).get_id()};
+  for (const size_t index : {1, 2}) get_node(index).machine->cut_power();
+  cluster_->simulation.run_for(10s);
+  ASSERT_OK(cluster_->simulation.run_task(*get_node(0).machine, [&] {
+    return get_node(0).services[0]->recover_metadata_quorum(lost_nodes);
+  }));
+  EXPECT_OK(change_schema(AlterTable{.target = kTable, .options = {{"comment", "text"}}}));
+  EXPECT_EQ(get_error_code(change_schema(make_column_drop())), ErrorCode::timeout);
+}
+
+TEST_F(RemovalBarrierTest, ClassChangeIsRefusedIfOldAndNewLocalQuorumsCanBeDisjoint) {
+  for (const uint32_t factor : {2, 3}) {
+    const ReplicationSettings simple{ReplicationStrategy::simple, 2 * factor};
+    const ReplicationSettings by_datacenter{ReplicationStrategy::network_topology,
+                                            0,
+                                            {{"datacenter1", factor}, {"datacenter2", factor}}};
+    for (const auto& [old_settings, new_settings] :
+         {std::pair(simple, by_datacenter), std::pair(by_datacenter, simple)}) {
+      start_cluster(2 * factor, {"features", old_settings}, factor);
+      const Result<> outcome = change_schema(AlterKeyspace{"features", new_settings});
+      // Three of four replicas include one of each datacenter. Four of six can omit two of three.
+      if (factor == 2) {
+        EXPECT_OK(outcome);
+      } else {
+        EXPECT_EQ(get_error_code(outcome), ErrorCode::invalid_configuration);
+      }
+    }
+  }
+}
+
 TEST_F(RemovalBarrierTest, ReplicaThatCannotSaveTheRemovalDoesNotCount) {
   start_cluster(5);
   const std::vector<TestNode*> quorum = find_quorum();
