@@ -115,8 +115,8 @@ Task<NodeHealth> assess_local_health(Node& node) {
   const convergence::PurgeGate& purge_gate = *node.get_services().purge_gate;
   if (purge_gate.needs_peer_clock()) {
     health.problems.emplace_back(
-        "coordinates no writes until it has compared its clock with a peer's; if no peer will "
-        "return, run accept-data-loss");
+        "coordinates no writes until it has compared its clock with a peer's that is verified, or "
+        "with those of most nodes; if they will not return, run accept-data-loss");
   } else if (!purge_gate.check_local_clock()) {
     health.problems.emplace_back(
         "coordinates no writes, because its clock is not within purge_margin_s of a majority of "
