@@ -16,11 +16,15 @@ fails at its end with the token. Always splitting was rejected, because repair s
 The range between two overlapping deletions has a bound of each. If both are large, it is written as two ranges, which meet after the first component
 in which the bounds differ. Repair splits it in the same way.
 
+If the bounds have a large common prefix, so has every boundary between them. The rest of the range's own deletion lies under adjacent tombstones that are at least as new,
+so the restore extends the range under those to their shortest bounds. That deletes nothing else, and is no larger than the deletion was.
+The adjacent tombstones may be in any record, so a core that has met such a range reads its files a second time. Collecting them in the first pass
+was built and dropped: it missed those in the base of an incremental snapshot.
+
 ## Cost
 
-None. If the bounds have a large common prefix, so has every boundary between them, and the restore still needs a larger `memory_per_core`.
-The range could be extended under the newer deletions beside it, up to short bounds. That was not built, because those are in other records of the snapshot.
+None without such a range. With one, the second pass, and memory for the range tombstones of its partition.
 
 ## Tests
 
-`RestoreTest.ValueAtTheSizeLimitIsRestoredBesideARowMarker` and `LargeBoundRestoreTest.*`, of which `KnownIssue*` is expected to fail.
+`RestoreTest.ValueAtTheSizeLimitIsRestoredBesideARowMarker` and `LargeBoundRestoreTest.*`.

@@ -7,6 +7,7 @@
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
 #include "server/backup/partition_converter.h"
+#include "server/backup/range_extender.h"
 #include "server/backup/restore_ledger.h"
 #include "server/backup/snapshot_format.h"
 #include "server/backup/snapshot_horizons.h"
@@ -210,6 +211,47 @@ class FileRestorer {
                ProgressCounter& progress)
       : services_(services), targets_(targets), min_expiry_(min_expiry), progress_(progress) {}
 
+  // Restores the calling core's share of the files.
+  Task<Result<>> restore_chain(const std::vector<Snapshot>& chain) {
+    CO_RETURN_IF_ERROR(co_await read_chain(chain));
+    if (oversized_ranges_.empty()) co_return size_error_;
+    // Their adjacent tombstones may be in any record of any snapshot.
+    is_extending_ranges_ = true;
+    CO_RETURN_IF_ERROR(co_await read_chain(chain));
+    for (const auto& [partition, ranges] : oversized_ranges_) {
+      const RestoreTarget& target = targets_.at(partition.first);
+      const PartitionKey key{target.table->table_id, compute_token(partition.second),
+                             partition.second};
+      for (const ByteBuffer& mutation : ranges.mutations) {
+        CO_RETURN_IF_ERROR(
+            co_await write_mutation(target, key, ranges.extender.extend_mutation(mutation)));
+      }
+    }
+    co_return size_error_;
+  }
+
+  RestoreOmissions get_omissions() const { return omissions_; }
+
+ private:
+  // The range tombstones of one partition that were too large for a mutation.
+  struct OversizedRanges {
+    std::vector<ByteBuffer> mutations;
+    RangeExtender extender;
+  };
+
+  Task<Result<>> read_chain(const std::vector<Snapshot>& chain) {
+    const SnapshotManifest& manifest = chain[0].manifest;
+    for (size_t index = get_core_id(); index < manifest.data_file_sizes.size();
+         index += get_core_count()) {
+      CO_RETURN_IF_ERROR(co_await restore_files(chain, index));
+    }
+    for (size_t index = get_core_id(); index < manifest.archives.size();
+         index += get_core_count()) {
+      CO_RETURN_IF_ERROR(co_await restore_archive(chain[0], index));
+    }
+    co_return Result<>();
+  }
+
   // Of a base, it restores only what the index of `chain[0]` lists. The rest has been overwritten
   // or deleted, possibly by a tombstone that has since been purged.
   Task<Result<>> restore_files(const std::vector<Snapshot>& chain, size_t file_index) {
@@ -261,11 +303,6 @@ class FileRestorer {
     co_return co_await write_chunk();
   }
 
-  // A mutation that is too large does not keep the others from being written.
-  const Result<>& get_size_error() const { return size_error_; }
-  RestoreOmissions get_omissions() const { return omissions_; }
-
- private:
   Task<Result<>> write_partitions(const RestoreTarget& target,
                                   const convergence::ChunkData& partitions) {
     std::vector<Task<Result<>>> writes;
@@ -280,8 +317,14 @@ class FileRestorer {
         omissions_.has_damaged_spans = true;
         continue;
       }
-      for (ByteBuffer& part : replication::split_partition(partition.data, kMutationBytes)) {
-        writes.push_back(write_mutation(target, key, std::move(part)));
+      if (!is_extending_ranges_) {
+        for (ByteBuffer& part : replication::split_partition(partition.data, kMutationBytes)) {
+          writes.push_back(write_mutation(target, key, std::move(part)));
+        }
+      } else if (const auto entry =
+                     oversized_ranges_.find({target.source->table_id, partition.key});
+                 entry != oversized_ranges_.end()) {
+        entry->second.extender.add_part(partition.data);
       }
       co_await yield_if_needed();
     }
@@ -304,6 +347,9 @@ class FileRestorer {
       result = co_await write_with_retries(target, key, part);
       if (!is_too_large(result)) {
         CO_RETURN_IF_ERROR(result);
+      } else if (!is_extending_ranges_ && RangeExtender::can_extend(part)) {
+        oversized_ranges_[{target.source->table_id, std::string(key.bytes)}].mutations.emplace_back(
+            part.view());
       } else {
         size_error_ = make_error(
             ErrorCode::invalid_argument,
@@ -351,8 +397,13 @@ class FileRestorer {
   ProgressCounter& progress_;
   Semaphore in_flight_bytes_{kMaxInFlightBytes};
   Result<> status_;
+  // A mutation that is too large does not keep the others from being written.
   Result<> size_error_;
   RestoreOmissions omissions_;
+  // By the snapshot's table id and the partition key.
+  std::map<std::pair<TableId, std::string>, OversizedRanges> oversized_ranges_;
+  // In this second pass, the files only feed the extenders of `oversized_ranges_`.
+  bool is_extending_ranges_ = false;
 };
 
 RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTargets& targets,
@@ -406,15 +457,7 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
   for (const auto& omissions : co_await run_on_all_cores([&]() -> Task<Result<RestoreOmissions>> {
          const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
          FileRestorer restorer(node.get_services(), targets, min_expiry, progress);
-         for (size_t index = get_core_id(); index < manifest.data_file_sizes.size();
-              index += get_core_count()) {
-           CO_RETURN_IF_ERROR(co_await restorer.restore_files(chain, index));
-         }
-         for (size_t index = get_core_id(); index < manifest.archives.size();
-              index += get_core_count()) {
-           CO_RETURN_IF_ERROR(co_await restorer.restore_archive(chain[0], index));
-         }
-         CO_RETURN_IF_ERROR(restorer.get_size_error());
+         CO_RETURN_IF_ERROR(co_await restorer.restore_chain(chain));
          co_return restorer.get_omissions();
        })) {
     CO_RETURN_IF_ERROR(omissions);

@@ -129,11 +129,42 @@ TEST_F(RestoreTest, ValueAtTheSizeLimitIsRestoredBesideARowMarker) {
 // The range between the bounds of two deletions does not fit one mutation.
 class LargeBoundRestoreTest : public RestoreTest {
  protected:
-  // The two bounds differ only after `common_count` components.
-  Result<Json> restore_deletions(int common_count) {
+  void create_wide_table() {
     execute_queries(
         {"CREATE TABLE ks.t (k int, a text, b text, c text, d text, e text, PRIMARY KEY (k, a, b, "
          "c, d, e))"});
+  }
+  static std::string format_large_bound(char last_character, size_t last_size = 60'000) {
+    return fmt::format("('{0}', '{0}', '{0}', '{0}', '{1}')", std::string(60'000, 'b'),
+                       std::string(last_size, last_character));
+  }
+  void delete_range(int timestamp, std::string_view condition) {
+    EXPECT_OK(send_query(fmt::format("DELETE FROM ks.t USING TIMESTAMP {} WHERE k = 0 AND ({}) {}",
+                                     timestamp, condition.size() < 10 ? "a" : "a, b, c, d, e",
+                                     condition)));
+  }
+  // Returns the highest timestamp that is deleted at five ascending positions. The middle one is
+  // between the large bounds 'b' and 'd'.
+  std::vector<int> probe_deletion_timestamps() {
+    std::vector<int> timestamps;
+    for (const std::string& row : {std::string("('a', '', '', '', '')"), format_large_bound('a', 1),
+                                   format_large_bound('c', 1), format_large_bound('e', 1),
+                                   std::string("('z', '', '', '', '')")}) {
+      const size_t row_count = select_rows("SELECT JSON k FROM ks.t WHERE k = 0").size();
+      int& deleted_timestamp = timestamps.emplace_back(0);
+      for (const int timestamp : {5, 7, 10, 20, 30, 40}) {
+        EXPECT_OK(send_query(
+            fmt::format("INSERT INTO ks.t (k, a, b, c, d, e) VALUES (0, {} USING TIMESTAMP {}",
+                        row.substr(1), timestamp)));
+        if (select_rows("SELECT JSON k FROM ks.t WHERE k = 0").size() > row_count) break;
+        deleted_timestamp = timestamp;
+      }
+    }
+    return timestamps;
+  }
+  // The two bounds differ only after `common_count` components.
+  Result<Json> restore_deletions(int common_count) {
+    create_wide_table();
     for (const int timestamp : {10, 20}) {
       std::vector<std::string> bound(5, std::string(60'000, timestamp == 10 ? 'b' : 'd'));
       std::fill_n(bound.begin(), common_count, std::string(60'000, 'b'));
@@ -166,10 +197,34 @@ TEST_F(LargeBoundRestoreTest, RangeDeletionsAreRestored) {
               ElementsAre(R"({"a": "a"})", R"({"a": "cc"})"));
 }
 
-// A known issue: every boundary between the two bounds has their common prefix.
-TEST_F(LargeBoundRestoreTest, KnownIssueBoundsWithALargeCommonPrefixFailTheRestore) {
-  const Result<Json> result = restore_deletions(4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(result), "too large, such as in table ks.t at token");
+// Every boundary between the two bounds has their common prefix.
+TEST_F(LargeBoundRestoreTest, BoundsWithALargeCommonPrefixAreRestored) {
+  EXPECT_OK(restore_deletions(4));
+  EXPECT_THAT(probe_deletion_timestamps(), ElementsAre(0, 0, 10, 20, 20));
+}
+
+TEST_F(LargeBoundRestoreTest, RangeIsExtendedOnlyUnderAdjacentNewerDeletions) {
+  create_wide_table();
+  delete_range(5, "> ('')");
+  delete_range(10, "< " + format_large_bound('d'));
+  delete_range(20, "< " + format_large_bound('b'));
+  delete_range(7, "< ('b')");
+  delete_range(30, "> ('y')");
+  take_backup();
+  execute_queries({"TRUNCATE ks.t"});
+  EXPECT_OK(run_command(0, "restore", {{"name", "backup"}}));
+  EXPECT_THAT(probe_deletion_timestamps(), ElementsAre(20, 20, 10, 5, 30));
+}
+
+TEST_F(LargeBoundRestoreTest, RangeIsExtendedUnderADeletionOfTheBaseSnapshot) {
+  create_wide_table();
+  delete_range(20, "> " + format_large_bound('d'));
+  take_backup("base");
+  delete_range(10, "> " + format_large_bound('b'));
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "later"}, {"base", "base"}}));
+  execute_queries({"TRUNCATE ks.t"});
+  EXPECT_OK(run_command(0, "restore", {{"name", "later"}}));
+  EXPECT_THAT(probe_deletion_timestamps(), ElementsAre(0, 0, 10, 20, 20));
 }
 
 TEST_F(RestoreTest, ColumnThatIsAddedAgainNeedsAllRestoresAgain) {
