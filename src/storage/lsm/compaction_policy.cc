@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "runtime/clock.h"
 #include "runtime/scheduler.h"
 #include "storage/lsm/resident_set.h"
 
@@ -284,6 +285,20 @@ bool should_purge_before_tier_merges(const TableMap& tables, const CompactionBac
       options.max_run_count * kFlushToBudgetRatio * options.resident_budget_bytes;
   return version.get_size() - sum_garbage(version) <=
          kMinCompactionToFlushRatio * max_flushed_bytes;
+}
+
+std::optional<SweepTarget> select_sweep_target(const TableMap& tables) {
+  std::vector<SweepTarget> targets;
+  for (const auto& [table_id, version] : tables) {
+    for (const auto& run : version->runs) {
+      for (const RunFile& file : run->files) {
+        // An estimate of one byte only marks a file for a requested compaction.
+        if (file.sstable->get_garbage().bytes > 1) targets.push_back({table_id, file.span.first});
+      }
+    }
+  }
+  if (targets.empty()) return std::nullopt;
+  return targets[get_random().draw_below(targets.size())];
 }
 
 std::optional<TokenSpan> select_sparse_span(const TableVersion& version,

@@ -76,6 +76,13 @@ double get_garbage_urgency(const TableMap& tables);
 // over the garbage table merges all runs too, so a short one goes first until flushes wait.
 bool should_purge_before_tier_merges(const TableMap& tables, const CompactionBacklog& backlog,
                                      const LsmOptions& options);
+struct SweepTarget {
+  TableId table_id = 0;
+  Token first_token = kMinToken;
+};
+// Returns the start of a random file with any purgeable data. A cursor would have to be saved, or
+// restarts would keep a pass of many days from reaching the last files.
+std::optional<SweepTarget> select_sweep_target(const TableMap& tables);
 // If much of the base run's files is no longer used, returns a used span of the worst file.
 std::optional<TokenSpan> select_sparse_span(const TableVersion& version, uint64_t target_file_size);
 

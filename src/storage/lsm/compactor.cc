@@ -25,6 +25,10 @@ constexpr double kMaxBaseSlackFraction = 0.125;
 constexpr Duration kGarbageEstimatePeriod = 5s;
 // Data that a step could not purge, because of older data elsewhere, is retried after this long.
 constexpr Duration kResidualRetryDelay = 10min;
+// The sweep rewrites 5.3 GiB of a core's data a day at most, and starts this long after the core.
+constexpr uint64_t kSweepBytesPerSecond = 64_KiB;
+constexpr Duration kInitialSweepDelay = 10min;
+constexpr Duration kSweepRetryDelay = 1h;
 constexpr double kMinUnproductiveOutputRatio = 0.9;
 constexpr uint64_t kOversizedFileRatio = 2;  // To the target size.
 // No flush waits while the run count is below this fraction of its limit.
@@ -200,10 +204,14 @@ void Compactor::enable_purging(PurgeEnvironment environment) {
 }
 
 Task<> Compactor::run_garbage_loop() {
+  next_sweep_time_ = get_monotonic_time() + kInitialSweepDelay;
   while (true) {
     co_await sleep_for(kGarbageEstimatePeriod);
     co_await update_garbage_estimates(false);
-    if (select_garbage_table(versions_.get_tables())) wake_loop();
+    if (get_monotonic_time() >= next_sweep_time_) {
+      sweep_target_ = select_sweep_target(versions_.get_tables());
+    }
+    if (sweep_target_ || select_garbage_table(versions_.get_tables())) wake_loop();
   }
 }
 
@@ -317,6 +325,7 @@ Task<Result<bool>> Compactor::run_next_step() {
   }
   CO_RETURN_IF_DONE(co_await purge_garbage());
   CO_RETURN_IF_DONE(co_await advance_rolling_merges(false));
+  CO_RETURN_IF_DONE(co_await sweep_garbage());
   co_return co_await resident_set_.load_missing_chunk(ReadRole::standby);
 }
 
@@ -443,6 +452,22 @@ Task<Result<bool>> Compactor::purge_garbage() {
     co_return true;
   }
   co_return false;
+}
+
+Task<Result<bool>> Compactor::sweep_garbage() {
+  const std::optional<SweepTarget> target = std::exchange(sweep_target_, std::nullopt);
+  if (!target) co_return false;
+  const RunList runs = versions_.get_snapshot(target->table_id)->runs;
+  const auto span = select_step_span(runs, target->first_token,
+                                     get_target_file_size(backlog_, options_), GarbageRule::any);
+  if (!span) co_return false;
+  next_sweep_time_ = MonotonicTime::max();
+  const Result<Token> next_token = co_await reclaim_span(target->table_id, *span);
+  next_sweep_time_ = get_monotonic_time() + (next_token ? Duration() : kSweepRetryDelay);
+  CO_RETURN_IF_ERROR(next_token);
+  const TokenSpan merged_span{span->first, *next_token == kMinToken ? kMaxToken : *next_token - 1};
+  next_sweep_time_ += std::chrono::seconds(measure_span(runs, merged_span) / kSweepBytesPerSecond);
+  co_return true;
 }
 
 Task<Result<bool>> Compactor::rewrite_sparse_file() {

@@ -81,6 +81,8 @@ class Compactor {
   Task<Result<bool>> load_read_chunk();
   Task<Result<bool>> advance_rolling_merges(bool only_for_lookups);
   Task<Result<bool>> purge_garbage();
+  // Removes, at a limited rate, the garbage that is too little for purge_garbage().
+  Task<Result<bool>> sweep_garbage();
   Task<Result<bool>> rewrite_sparse_file();
 
   bool has_recent_flush() const;
@@ -137,6 +139,9 @@ class Compactor {
   // A rolling merge that is behind alternates with purging.
   bool was_last_step_rolling_ = false;
   MonotonicTime last_flush_time_ = MonotonicTime::min();
+  // The garbage loop selects a target from this time on, and the step loop consumes it.
+  MonotonicTime next_sweep_time_;
+  std::optional<SweepTarget> sweep_target_;
   Timer deferral_timer_{[this] { wake_loop(); }};
   Event has_work_;
   bool is_idle_ = false;

@@ -234,12 +234,79 @@ TEST_F(DeletedRangeTest, RangeDeletionBesideANewerRowStartsACompaction) {
   EXPECT_LT(get_statistics().sstable_bytes, 2_MiB);
 }
 
-TEST_F(DeletedRangeTest, KnownIssueFewExpiredValuesStayOnDisk) {
-  const ByteBuffer expired_row = encode_changes(
+ByteBuffer encode_expired_row() {
+  return encode_changes(
       {{.position = make_row_position(1, 0), .liveness = {1, 1, 1}, .value = "expired-value"}});
-  ASSERT_OK(write_partition(key_, expired_row));
+}
+
+class GarbageSweepTest : public DeletedRangeTest {
+ protected:
+  void enable_purging() {
+    run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 100; }); });
+  }
+  // Returns the sizes of the live SSTables that have an expired item, by salt.
+  std::map<uint64_t, uint64_t> list_expired_sstables() {
+    std::map<uint64_t, uint64_t> sizes;
+    for (const auto& [table_id, version] : store_->get_tree().get_tables()) {
+      for (const auto& run : version->runs) {
+        for (const RunFile& file : run->files) {
+          const SSTableIndex& index = file.sstable->get_index();
+          if (index.purge_statistics.min_purge_time >= 100) continue;
+          sizes[file.sstable->get_descriptor().salt] = index.data_size;
+        }
+      }
+    }
+    return sizes;
+  }
+  uint64_t sum_expired_sstable_bytes() {
+    uint64_t size_bytes = 0;
+    for (const auto& [salt, size] : list_expired_sstables()) size_bytes += size;
+    return size_bytes;
+  }
+};
+
+TEST_F(GarbageSweepTest, FewExpiredValuesLeaveBaseAndUpperRunsAndThenRewritesEnd) {
+  ASSERT_OK(write_partition(key_, encode_expired_row()));
   store_rows(100);
-  run_task([&] { store_->set_purge_horizon([](TableId, Token) { return 100; }); });
+  const PartitionKey other_key = make_key("other");
+  ASSERT_OK(write_partition(other_key, encode_expired_row()));
+  ASSERT_OK(write_partition(other_key, encode_row(0, 0, 8_KiB)));
+  ASSERT_OK(flush_memtables());
+  enable_purging();
+  simulation_.run_for(1min);
+  ASSERT_EQ(list_expired_sstables().size(), 2);
+  simulation_.run_for(15min);
+  EXPECT_THAT(list_expired_sstables(), testing::IsEmpty());
+  EXPECT_EQ(count_rows(key_), kRowCount);
+  EXPECT_EQ(count_rows(other_key), 1);
+  const TableSnapshot version = store_->get_tree().get_snapshot(kTestTable);
+  simulation_.run_for(30min);
+  EXPECT_TRUE(store_->get_tree().get_snapshot(kTestTable) == version);
+}
+
+TEST_F(GarbageSweepTest, RateIsLimited) {
+  for (TableId table_id = kTestTable; table_id < kTestTable + 8; ++table_id) {
+    const PartitionKey key = make_key("key", table_id);
+    ASSERT_OK(write_partition(key, encode_expired_row()));
+    for (uint16_t index = 0; index < 256; ++index) {
+      ASSERT_OK(write_partition(key, encode_row(0, index, 8_KiB)));
+    }
+  }
+  ASSERT_OK(run_task([&] { return store_->compact_sstables(); }));
+  const uint64_t initial_bytes = sum_expired_sstable_bytes();
+  ASSERT_GT(initial_bytes, 16_MiB);
+  enable_purging();
+  simulation_.run_for(10min + 100s);
+  EXPECT_LE(initial_bytes - sum_expired_sstable_bytes(), 100 * 64_KiB + initial_bytes / 8);
+  simulation_.run_for(5min);
+  EXPECT_EQ(sum_expired_sstable_bytes(), 0);
+}
+
+// A known issue: only later writes overwrite the commit log and the free SSTable files.
+TEST_F(GarbageSweepTest, KnownIssueExpiredValuesStayInRecycledFiles) {
+  ASSERT_OK(write_partition(key_, encode_expired_row()));
+  store_rows(100);
+  enable_purging();
   simulation_.run_for(30min);
   const bool is_on_disk = std::ranges::any_of(
       disk_.list_files("/data"),
