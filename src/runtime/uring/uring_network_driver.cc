@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kAcceptRetryDelay = 10ms;
 // TCP measures the age of its input in scheduler ticks, which a virtual machine may deliver late.
 constexpr Duration kMaxKernelTickError = 100ms;
+// Less than any receive buffer whose window has closed.
+constexpr size_t kMinResetInputBytes = 32_KiB;
 
 struct NativeAddress {
   NativeAddress() = default;
@@ -134,6 +136,7 @@ class UringStream final : public SocketStream {
       const Bytes bytes = driver_.get_ring().take_receive_buffer(flags, std::max(result, 0));
       ++driver_.get_statistics().receive_count;
       driver_.get_statistics().received_bytes += bytes.size();
+      if (is_shut_down_) discarded_bytes_ += bytes.size();
       deliver_input(bytes);
       has_received_ = true;
       if (batches_receives() && !receive_.is_pending &&
@@ -176,6 +179,12 @@ class UringStream final : public SocketStream {
 
   void release_if_unused() {
     if (!is_shut_down_ || receive_.is_pending || send_.is_pending) return;
+    // Unread input makes close() reset the connection, but a pending receive may have consumed it.
+    // The window is not reopened after shutdown(), so the peer's writes would block for minutes.
+    if (socket_ && discarded_bytes_ >= kMinResetInputBytes) {
+      const linger option{.l_onoff = 1, .l_linger = 0};
+      setsockopt(socket_->get(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+    }
     socket_.reset();
     if (is_released_) delete this;
   }
@@ -184,6 +193,7 @@ class UringStream final : public SocketStream {
   std::shared_ptr<FileDescriptor> socket_;
   Request<&UringStream::handle_receive> receive_{*this};
   Request<&UringStream::handle_send> send_{*this};
+  size_t discarded_bytes_ = 0;  // Received after close_transport().
   bool has_received_ = false;
   bool is_receive_cancelled_ = false;
   bool is_shut_down_ = false;

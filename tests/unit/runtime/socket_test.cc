@@ -1,8 +1,13 @@
 #include "runtime/socket.h"
 
+#include <netinet/in.h>
+#include <poll.h>
+#include <sys/socket.h>
+
 #include <algorithm>
 
 #include "backend_test.h"
+#include "runtime/uring/file_descriptor.h"
 
 namespace widecore {
 namespace {
@@ -152,6 +157,38 @@ TEST_P(SocketTest, CloseWakesWaitersAndFailsThePeersWrites) {
     EXPECT_FALSE(co_await client.wait_for_input(100_MiB));
     co_await group.wait();
     EXPECT_FALSE(co_await server.drain_output());
+  });
+}
+
+class KernelSocketTest : public BackendTest {};
+INSTANTIATE_TEST_SUITE_P(Backends, KernelSocketTest, testing::Values(BackendType::uring),
+                         [](const auto& /*info*/) { return "Uring"; });
+
+// The peer blocks the core while it fills the window, so the pending receive runs after close().
+TEST_P(KernelSocketTest, CloseWithAFullWindowResetsThePeer) {
+  run_test([]() -> Task<> {
+    CO_ASSERT_OK_AND_ASSIGN(Listener listener, listen_on(kAnyLoopbackPort));
+    const FileDescriptor peer(socket(AF_INET, SOCK_STREAM, 0));
+    const sockaddr_in address{.sin_family = AF_INET,
+                              .sin_port = htons(listener.get_address().port),
+                              .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    CO_ASSERT_TRUE(
+        connect(peer.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0);
+    Socket server((co_await listener.accept_connection()).value());
+    CO_ASSERT_TRUE(send(peer.get(), "x", 1, MSG_NOSIGNAL) == 1);
+    CO_ASSERT_TRUE(co_await server.wait_for_input(1));
+    EXPECT_FALSE(co_await server.wait_for_input(2, get_monotonic_time() + 1ms));
+    const std::string data(64_KiB, 'x');
+    for (pollfd request{peer.get(), POLLOUT}; poll(&request, 1, 300) == 1;) {
+      send(peer.get(), data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    }
+    server.close();
+    // Without a reset, the kernel keeps the closed end for 60 s.
+    const MonotonicTime deadline = get_monotonic_time() + 30s;
+    for (pollfd request{peer.get(), POLLERR}; poll(&request, 1, 0) == 0;) {
+      CO_ASSERT_TRUE(get_monotonic_time() < deadline);
+      co_await sleep_for(1ms);
+    }
   });
 }
 
