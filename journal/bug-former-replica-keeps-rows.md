@@ -19,7 +19,10 @@ A damaged snapshot keeps such rows: no topology change copies a dropped table, s
 A later tester suspected that its restore revives them, and a test confirmed it. They now count as damaged spans, which need `--include-damaged-spans` unless the keyspace has one replica.
 A snapshot of 0.1.0 records no ranges, and is not filtered.
 
-A node whose disk is rolled back to before a topology change keeps the ranges that it had released, which costs only space. Discarding them at each start was not attempted.
+A node whose disk was rolled back to before a topology change kept the ranges that it had released, which cost only space. It now compares the metadata with which it started
+to the present one, and repeats the cleanup if it has lost a token without one. As for an erasure, that waits for the metadata quorum and a stable ring, and a removed node discards nothing.
+A cleanup at each start was rejected: it flushes, and splits the files that span a foreign range. If the node restarts again between saving the newer metadata and the cleanup, the rows still stay; remembering
+that needs a new field in a state file.
 
 ## Cost
 
@@ -27,4 +30,4 @@ On a node that does not replicate every token, `erase-deleted-data` needs the me
 
 ## Tests
 
-`LateReplayTest.FormerReplicaStoresNoReplayedWrite` and `FormerReplicaTest.*`.
+`LateReplayTest.FormerReplicaStoresNoReplayedWrite` and `FormerReplicaTest.*`, of which `KnownIssue*` is expected to fail.

@@ -174,6 +174,7 @@ void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> met
   statuses_.resize(node_count);
   if (reported_statuses_.size() < node_count) reported_statuses_.resize(node_count);
   if (!previous) {
+    if (owned_controller_) initial_metadata_ = metadata_;
     const NodeId id = metadata_->get_local_node_id();
     statuses_[id] = reported_statuses_[id] = {Liveness::up, metadata_->get_schema().version};
     return;

@@ -112,6 +112,10 @@ class ClusterService {
   // A restart does not revert this epoch. On a full or slow disk it is behind get_metadata(). Core
   // 0.
   Epoch get_saved_epoch() const;
+  // Returns the metadata with which the process started, and null in later calls. Core 0.
+  std::shared_ptr<const ClusterMetadata> take_initial_metadata() {
+    return std::move(initial_metadata_);
+  }
 
   // Returns false if this core does not have `epoch` by `deadline`.
   Task<bool> wait_for_epoch(Epoch epoch, MonotonicTime deadline) const;
@@ -150,6 +154,7 @@ class ClusterService {
   std::unique_ptr<ClusterController> owned_controller_;  // On core 0 only.
   ClusterController* controller_ = nullptr;              // Core 0's; used only there.
   std::shared_ptr<const ClusterMetadata> metadata_;
+  std::shared_ptr<const ClusterMetadata> initial_metadata_;
   std::set<TableId> held_tables_;
   bool admits_peers_ = false;  // See CorePublisher::admit_peers().
   mutable ConditionVariable metadata_changed_;

@@ -18,10 +18,6 @@ constexpr Duration kResumptionWaitTimeout = 10s;
 constexpr Duration kLostNodesRequestTimeout = 1s;
 constexpr Duration kNodeStartTimeout = 15s;
 
-bool is_cleaning_up(const cluster::ClusterMetadata& metadata) {
-  return metadata.get_topology().transition && !metadata.get_topology().is_moving_data();
-}
-
 bool is_suspended(const cluster::ClusterMetadata& metadata) {
   return metadata.get_local_node().is_participant() &&
          !metadata.get_topology().is_active(metadata.get_local_node_id());
@@ -89,6 +85,7 @@ Task<Result<>> TopologyService::resume_local_node() {
 Task<Result<>> TopologyService::join_ring() {
   participant_.start();
   leader_.start();
+  spawn(participant_.repeat_missed_cleanup(metadata_changed_));
   const auto is_joining = [this] {
     return context_.get_metadata()->get_local_node().state == MemberState::joining;
   };

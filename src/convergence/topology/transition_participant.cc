@@ -1,5 +1,6 @@
 #include "convergence/topology/transition_participant.h"
 
+#include "base/logging.h"
 #include "convergence/recovery/concurrent_copies.h"
 #include "convergence/repair/repair_service.h"
 #include "replication/catch_up/catch_up_service.h"
@@ -17,6 +18,7 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kMinPollDelay = 1ms;
 // Reads that were planned with the old placement have expired after this time.
 constexpr Duration kReleasedRangeGuardTime = 10min;
+constexpr Duration kMissedCleanupRetryDelay = 5s;
 
 using SpansByTable = std::map<TableId, std::vector<TokenSpan>>;
 
@@ -33,6 +35,25 @@ SpansByTable list_foreign_spans(const cluster::ClusterMetadata& metadata) {
     remainder.subtract_span(part.span, [&](TokenSpan span) { table_spans.push_back(span); });
   }
   return spans;
+}
+
+bool has_stable_ranges(const cluster::ClusterMetadata& metadata) {
+  const cluster::Topology& topology = metadata.get_topology();
+  return !topology.transition && topology.is_active(metadata.get_local_node_id());
+}
+
+// Whether `current` has a token that `initial` lacks, in a table of both.
+bool has_new_foreign_token(const SpansByTable& initial, const SpansByTable& current) {
+  for (const auto& [table_id, spans] : current) {
+    const auto entry = initial.find(table_id);
+    if (entry == initial.end()) continue;
+    for (const TokenSpan span : spans) {
+      const auto old_span =
+          std::ranges::lower_bound(entry->second, span.last, {}, &TokenSpan::last);
+      if (old_span == entry->second.end() || old_span->first > span.first) return true;
+    }
+  }
+  return false;
 }
 
 // A gained span is a loss that recovery fills. It counts as damaged, because late writes from when
@@ -163,6 +184,10 @@ std::set<NodeId> list_all_replicas(std::span<const ReplicatedSpan> parts) {
 }
 
 }  // namespace
+
+bool is_cleaning_up(const cluster::ClusterMetadata& metadata) {
+  return metadata.get_topology().transition && !metadata.get_topology().is_moving_data();
+}
 
 Result<> check_repair_can_complete(const cluster::ClusterMetadata& metadata,
                                    const replication::RecoveryHooks& local_state, NodeId peer) {
@@ -362,8 +387,32 @@ Task<Result<>> TransitionParticipant::discard_released_ranges() {
   }
   co_await context_.publish_restrictions();
   guard_timer_.arm_after(kReleasedRangeGuardTime);
-  co_return co_await discard_spans(context_, foreign_spans,
-                                   metadata->get_topology().placement_epoch);
+  CO_RETURN_IF_ERROR(
+      co_await discard_spans(context_, foreign_spans, metadata->get_topology().placement_epoch));
+  has_discarded_released_ranges_ = true;
+  co_return Result<>();
+}
+
+Task<> TransitionParticipant::repeat_missed_cleanup(ConditionVariable& metadata_changed) {
+  Metadata metadata = context_.get_cluster().take_initial_metadata();
+  SpansByTable initial_spans = list_foreign_spans(*metadata);
+  // The metadata of a transition may omit released ranges that are still stored.
+  if (is_cleaning_up(*metadata)) {
+    for (auto& [table_id, spans] : initial_spans) spans.clear();
+  }
+  cluster::Epoch checked_epoch = metadata->get_topology().placement_epoch;
+  while (!has_discarded_released_ranges_) {
+    metadata = context_.get_metadata();
+    const cluster::Epoch placement_epoch = metadata->get_topology().placement_epoch;
+    if (placement_epoch == checked_epoch || !has_stable_ranges(*metadata)) {
+      co_await metadata_changed.wait();
+    } else if (!has_new_foreign_token(initial_spans, list_foreign_spans(*metadata))) {
+      checked_epoch = placement_epoch;
+    } else if (const Result<> discarded = co_await discard_foreign_data(); !discarded) {
+      log_debug("cannot discard the released ranges yet: {}", discarded.error().message);
+      co_await sleep_for(kMissedCleanupRetryDelay);
+    }
+  }
 }
 
 Task<Result<>> TransitionParticipant::discard_foreign_data() {
@@ -372,9 +421,7 @@ Task<Result<>> TransitionParticipant::discard_foreign_data() {
     co_return Result<>();
   }
   const auto check_ranges_are_stable = [this]() -> Result<> {
-    const Metadata metadata = context_.get_metadata();
-    const cluster::Topology& topology = metadata->get_topology();
-    if (!topology.transition && topology.is_active(metadata->get_local_node_id())) return {};
+    if (has_stable_ranges(*context_.get_metadata())) return {};
     return make_error(ErrorCode::conflict, "a topology change is in progress; wait for its end");
   };
   CO_RETURN_IF_ERROR(co_await context_.get_cluster().catch_up_with_log());

@@ -8,6 +8,8 @@
 
 namespace widecore::convergence {
 
+bool is_cleaning_up(const cluster::ClusterMetadata& metadata);
+
 // A repair with `peer` would compare ranges until it reaches one that either node is still copying,
 // and would do so again at each retry. Errors: not_ready: there is such a range.
 Result<> check_repair_can_complete(const cluster::ClusterMetadata& metadata,
@@ -30,6 +32,9 @@ class TransitionParticipant {
   // Errors: conflict: ranges are moving. unavailable: there is no metadata quorum. Those of
   // storage.
   Task<Result<>> discard_foreign_data();
+  // Performs a cleanup that the disk lacks, as after a rollback. It ends with the first cleanup of
+  // the process.
+  Task<> repeat_missed_cleanup(ConditionVariable& metadata_changed);
   // A leaving node does not complete the cleanup before this call.
   void confirm_clients_drained() { are_clients_drained_ = true; }
 
@@ -63,6 +68,7 @@ class TransitionParticipant {
   std::shared_ptr<Work> work_;
   Semaphore work_mutex_{1};
   bool are_clients_drained_ = false;
+  bool has_discarded_released_ranges_ = false;
   // The plan epoch of a transition that is known to change none of the local ranges.
   std::optional<cluster::Epoch> unrelated_plan_epoch_;
   // The start epoch of the last transition that gave this node a range, if only in an earlier plan.

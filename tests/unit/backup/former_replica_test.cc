@@ -94,8 +94,7 @@ TEST_F(FormerReplicaTest, DamagedSnapshotRevivesNoRow) {
   EXPECT_THAT(select_rows("SELECT JSON k FROM ks.t"), testing::Not(testing::IsEmpty()));
 }
 
-// A known issue: only the cleanup of a topology change and an erasure discard such rows.
-TEST_F(FormerReplicaTest, KnownIssueRollbackKeepsTheRowsOfReleasedRanges) {
+TEST_F(FormerReplicaTest, RolledBackNodeDiscardsTheRowsOfReleasedRanges) {
   create_table(kRowCount);
   SimulatedDisk& disk = cluster_.get_machine(0).get_disk();
   const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
@@ -104,6 +103,28 @@ TEST_F(FormerReplicaTest, KnownIssueRollbackKeepsTheRowsOfReleasedRanges) {
   ASSERT_LT(expected_count, kRowCount);
   cluster_.get_machine(0).cut_power();
   disk.restore_snapshot(old_disk);
+  start_node(0);
+  simulation_.run_for(1min);
+  EXPECT_EQ(scan_store(0).size(), expected_count);
+  EXPECT_THAT(select_rows("SELECT JSON k FROM ks.t"), testing::SizeIs(kRowCount));
+}
+
+// A known issue: the saved metadata no longer shows that the cleanup is missing.
+TEST_F(FormerReplicaTest, KnownIssueSecondRestartAfterARollbackKeepsTheRowsOfReleasedRanges) {
+  create_table(kRowCount);
+  SimulatedDisk& disk = cluster_.get_machine(0).get_disk();
+  const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
+  join_node();
+  simulation_.run_for(5s);
+  const size_t expected_count = scan_store(0).size();
+  cluster_.get_machine(0).cut_power();
+  std::map<std::string, std::string> metadata_files;
+  for (const std::string& path : disk.list_files("/data/metadata")) {
+    metadata_files[path] = *disk.read_file(path);
+  }
+  disk.restore_snapshot(old_disk);
+  // The state after a start that has saved the metadata, and has ended before the cleanup.
+  for (const auto& [path, contents] : metadata_files) disk.write_file(path, contents);
   start_node(0);
   simulation_.run_for(1min);
   const size_t row_count = scan_store(0).size();
