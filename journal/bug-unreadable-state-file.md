@@ -14,4 +14,8 @@ The evidence was at first only the first sector of another file, so the start fa
 
 **Cost.** None. If no written sector of a directory is readable, that still counts as a failing disk, and the start fails: another directory may be on another disk.
 
+**Why that stays.** Run 1: all sectors of the directory are lost for good. Run 2: the device that holds them is detached, and returns. Every read has the same result in both, and
+a salvage in run 2 discards intact data, perhaps on all replicas that share the storage. Two other kinds of evidence were considered, and not built. A readable directory of the same filesystem may be on another
+member of a concatenated volume. A probe that is written and read back also succeeds on a volume that loads its old blocks from an unreachable snapshot.
+
 **Tests.** `SalvagingReadTest.WholeFileLosesABadSectorButNothingOnAFailingDisk`, `CommitLogTest.UnreadableFirstSectorsOfAllSegmentsAreReportedAsALoss`.
