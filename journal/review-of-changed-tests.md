@@ -50,6 +50,7 @@ Seven scripts on real processes needed a step that is now refused or needs the o
 | Test | Cause | Result |
 |---|---|---|
 | `RecordOnADiskThatReturnsAfterSomeRoundsIsAppliedNowhere` | The healing delivered records that blocked links had held back, so whole batches were rightly applied | The fixture's reset of connections is correct: 19 of 24 seeds fail without it, and 0 of 121 with it |
+| The same test, its discard count | The returned disk is rebuilt wherever a round has passed it, so only 30% of the records, by their random buckets, reach the replay. Of 12, none did in 3 of 60 seeds | 96 batches and the same assertions: at least 15 are discarded in each of 60 seeds |
 | `TierMergesDoNotStarvePurgingOnASlowDisk` | [A bug in compaction](bug-tier-merges-starve-purging.md) | Fixed; the test is unchanged |
 | `SurvivorsShareReplayWithoutDuplicates` | The partition healed just as the survivors' connections reached their idle timeout of 60 s. Presumably a watermark was lost there, which causes a takeover | It lasts 10 s longer. At `dae7b98`, 7 of 200 seeds failed before, and none after |
 | `UniformlySlowDisksMoveNoReads`, and the same for links | The limit of 5% on disk reads was about one standard deviation of the samples | The same limits on samples of 5 s. 4 of 20 seeds failed before, and 0 of 24 after |

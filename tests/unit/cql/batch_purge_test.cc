@@ -107,12 +107,12 @@ class BatchPurgeTest : public testing::Test {
     return batch_ids;
   }
   // Stops node 4, whose disk then has the only copy of the records of some batches.
-  void store_records_on_stopped_node() {
+  void store_records_on_stopped_node(int batch_count = kBatchCount) {
     // The reads that precede the records are answered, and nothing later is.
     for (int index = 0; index < 4; ++index) {
       simulation_.set_link_delay(*machines_[index], *machines_[4], 100ms);
     }
-    for (int batch_id = 1; batch_id <= kBatchCount; ++batch_id) {
+    for (int batch_id = 1; batch_id <= batch_count; ++batch_id) {
       machines_[4]->spawn_task([this, batch_id]() -> Task<> {
         Session session;
         Response response;
@@ -186,10 +186,10 @@ class BatchPurgeTest : public testing::Test {
   }
   // Calls `use_copy` while node 4 is stopped and has a copy of its disk that lacks the only records
   // of some batches. Node 4 is then stopped, and has the original disk again.
-  void hide_records_during(absl::FunctionRef<void()> use_copy) {
+  void hide_records_during(absl::FunctionRef<void()> use_copy, int batch_count = kBatchCount) {
     SimulatedMachine& machine = *machines_[4];
     const auto disk_without_records = machine.get_disk().take_snapshot();
-    store_records_on_stopped_node();
+    store_records_on_stopped_node(batch_count);
     const auto disk_with_records = machine.get_disk().take_snapshot();
     machine.get_disk().restore_snapshot(disk_without_records);
     use_copy();
@@ -351,11 +351,16 @@ TEST_F(BatchPurgeTest, RecordThatOnlyAStoppedNodeHasIsAppliedWholeWithinTheGrace
 
 // The rounds read the batch logs from a copy of the data directory that lacks the records.
 TEST_F(BatchPurgeTest, RecordOnADiskThatReturnsAfterSomeRoundsIsAppliedNowhere) {
-  hide_records_during([&] {
-    // Only the rounds of nodes 0 and 4 pass the batches.
-    fail_settling({1, 2, 3});
-    restart_stopped_nodes();
-  });
+  // The returned disk is rebuilt in the ranges that the rounds have passed. A record reaches the
+  // replay only if its random bucket is in another range of node 4, as about 30% are.
+  constexpr int kRecordCount = 96;
+  hide_records_during(
+      [&] {
+        // Only the rounds of nodes 0 and 4 pass the batches.
+        fail_settling({1, 2, 3});
+        restart_stopped_nodes();
+      },
+      kRecordCount);
   restart_stopped_nodes();
   EXPECT_EQ(count_rows("b > 0"), 0);
   EXPECT_GE(count_discarded_mutations(), kPartitionCount);
