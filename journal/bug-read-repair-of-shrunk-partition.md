@@ -15,6 +15,22 @@ sends all of a partition that is small on its side, which costs it one more read
 
 **Rejected.** Reading the large version to its end takes unbounded time, and its later parts can hold half of a concurrent batch.
 
-**Cost.** Such a read waits for the repair also with `read_repair = 'NONE'`. If every replica that is read stores more than the limit, the partition still counts as large.
+**Cost.** Such a read waits for the repair also with `read_repair = 'NONE'`.
 
-**Tests.** `ShrunkPartitionTest.*` and `ShrunkPartitionRepairTest.*`.
+## Every version is large
+
+Each replica can exceed the limit with data that only another has deleted, so none has a complete version to start from.
+
+**Fix.** While the merge of what was read stays below the limit, read repair reads the partition again from its start with twice the byte limit, up to 4 MiB.
+A repair that finds a difference in a partition that it has cut first merges that partition page by page, and stops once the merge exceeds the limit. It repeats that until two
+results are equal, since a read that has a part of a concurrent batch is followed by one that has all of it. All participants then store the merge as one mutation.
+
+**Failed attempts.** A repair that called a coordinator's read at `ALL` copied rows of many megabytes at once, and overflowed the commit log queue.
+One that fetched the pages whole, and not by their hashes, transferred 29% of a partition of which 1% differed.
+
+**Cost.** Such a read transfers up to 7.5 MiB more from each replica, and a core runs few of them at a time. A repair compares the first 256 KiB of a large, differing partition twice.
+
+**Still open.** Versions above 4 MiB count as large: paging through them in a read would make slices behind a large deletion time out. Pulls do not merge first.
+If the partition changes during each of a repair's four merges, the last is stored, and can hold a part of a batch that arrived during it.
+
+**Tests.** `ShrunkPartitionTest.*`, `ShrunkPartitionRepairTest.*` and `LargeVersionsTest.*`, whose `KnownIssue` test is an expected failure.

@@ -9,6 +9,7 @@ namespace widecore::convergence {
 namespace {
 
 constexpr int kMaxStepAttempts = 5;
+constexpr int kMaxMergeReadCount = 4;
 constexpr Duration kRetryDelay = 100ms;
 // While streaming, most of a local chunk lies beyond the peer's cut, and would be read again.
 constexpr size_t kStreamingChunkDivisor = 8;
@@ -38,6 +39,14 @@ std::span<const ChunkPartition> find_partition(const ChunkData& data, const Chun
 
 ChunkPartition copy_partition(const ChunkPartition& partition) {
   return {partition.token, partition.key, ByteBuffer(partition.data.view())};
+}
+
+// The bytes of `partition` that precede its first entry at or after `position`.
+size_t count_bytes_before(Bytes partition, Bytes position) {
+  for (EntryCursor entry(parse_partition(partition).entries); entry.is_valid(); entry.advance()) {
+    if (entry.get_position() >= position) return entry.get_position().data() - partition.data();
+  }
+  return partition.size();
 }
 
 // Tells whether merging `data` into `other` would change nothing.
@@ -168,7 +177,7 @@ Task<Result<SliceSynchronizer::PeerDifference>> SliceSynchronizer::compare_with_
   context_.transferred_bytes.increment(count_bytes(*response.data));
   CO_RETURN_IF_ERROR(co_await context_.validate_data(*response.data));
   if (const auto& cut = response.cut;
-      cut && (*cut <= bounds_.start ||
+      cut && (*cut <= step.selection.bounds.start ||
               (cut->position != kMaxPosition && !context_.store.owns_token(cut->token)))) {
     co_return make_error(ErrorCode::protocol_error, "node {} returned an invalid repair boundary",
                          peer.node);
@@ -223,6 +232,13 @@ Task<Result<>> SliceSynchronizer::deliver_differences(const Step& step) {
     missing_data.push_back(co_await merge_equal_partitions(
         co_await select_missing_data(step, destination, fragment_count)));
   }
+  for (const ChunkData& data : missing_data) {
+    for (const ChunkPartition& partition : data) {
+      if (job_.mode != RepairMode::repair || !is_split_partition(step, partition)) continue;
+      CO_RETURN_IF_ERROR(co_await deliver_small_merge(step, partition));
+    }
+    co_await yield_if_needed();
+  }
   const auto is_cut = [](const PeerDifference& difference) { return difference.cut.has_value(); };
   // A replica that is recovering passes nothing on.
   const bool needs_whole_partitions =
@@ -253,6 +269,97 @@ Task<Result<>> SliceSynchronizer::deliver_differences(const Step& step) {
   CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(deliveries)));
   summary_.difference_count += fragment_count;
   co_return {};
+}
+
+bool SliceSynchronizer::is_split_partition(const Step& step, const ChunkPartition& key) const {
+  const auto is_inside = [&](const std::optional<DataBoundary>& boundary) {
+    return boundary && boundary->token == key.token && boundary->key == key.key &&
+           boundary->position != kMaxPosition;
+  };
+  const auto has_parts = [&](const FragmentSet& fragments) {
+    return find_partition(fragments.get_partitions(), key).size() > 1;
+  };
+  return (bounds_.start.token == key.token && is_inside(bounds_.start)) ||
+         is_inside(step.selection.bounds.end) || has_parts(step.local) ||
+         std::ranges::any_of(step.differences, [&](const PeerDifference& difference) {
+           return is_inside(difference.cut) || has_parts(difference.received);
+         });
+}
+
+// Large versions may have a small merge. Once the replicas have that, its parts change nothing.
+Task<Result<>> SliceSynchronizer::deliver_small_merge(const Step& step, const ChunkPartition& key) {
+  merged_partitions_.erase(
+      merged_partitions_.begin(),
+      merged_partitions_.lower_bound({bounds_.start.token, bounds_.start.key}));
+  if (merged_partitions_.contains({key.token, key.key})) co_return {};
+  // If one read has a part of a concurrent batch, the next has all of it. So two equal results
+  // have only whole batches.
+  std::optional<ByteBuffer> merged;
+  for (int read_count = 0; read_count < kMaxMergeReadCount; ++read_count) {
+    const std::optional<ByteBuffer> previous = std::move(merged);
+    CO_ASSIGN_OR_RETURN(merged, co_await read_small_merge(step, key));
+    if (!merged || (previous && previous->view() == merged->view())) break;
+  }
+  if (merged && !merged->empty()) {
+    std::vector<Task<Result<>>> deliveries;
+    for (size_t index = 0; index <= job_.peers.size(); ++index) {
+      ChunkData data;
+      data.push_back({key.token, key.key, ByteBuffer(merged->view())});
+      deliveries.push_back(
+          deliver_data(std::move(data), step.stamp,
+                       index < job_.peers.size() ? std::optional(index) : std::nullopt));
+    }
+    CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(deliveries)));
+  }
+  merged_partitions_.emplace(key.token, key.key);
+  co_return {};
+}
+
+Task<Result<std::optional<ByteBuffer>>> SliceSynchronizer::read_small_merge(
+    const Step& step, const ChunkPartition& key) {
+  const DataBoundary end{key.token, key.key, std::string(kMaxPosition)};
+  const uint32_t chunk_bytes = context_.options.chunk_bytes;
+  Step page{step.selection, step.stamp};
+  ChunkBounds& bounds = page.selection.bounds;
+  bounds.start = {key.token, key.key, std::string(kMinPosition)};
+  bounds.completes_last_partition = false;
+  ByteBuffer merged;
+  const auto add_parts = [&](const ChunkData& parts) -> Task<> {
+    for (const ChunkPartition& part : find_partition(parts, key)) {
+      const ByteBuffer previous = std::exchange(merged, {});
+      if (previous.empty()) {
+        merged.assign(part.data);
+      } else {
+        merge_partitions(std::array<Bytes, 2>{previous, part.data}, merged);
+      }
+      co_await yield_if_needed();
+    }
+  };
+  // Each page but the last has `chunk_bytes` on some participant.
+  const size_t max_page_count =
+      (job_.peers.size() + 1) * replication::kMaxAtomicVersionBytes / chunk_bytes + 1;
+  for (size_t page_count = 0; page_count < max_page_count; ++page_count) {
+    bounds.end = end;
+    CO_ASSIGN_OR_RETURN(DataChunk chunk,
+                        co_await context_.load_source_chunk({bounds, chunk_bytes}));
+    if (chunk.cut) bounds.end = chunk.cut;
+    page.local = co_await FragmentSet::build(std::move(chunk.partitions), page.selection.seed);
+    co_await add_parts(page.local.get_partitions());
+    DataBoundary page_end = *bounds.end;
+    for (const RepairPeer& peer : job_.peers) {
+      CO_ASSIGN_OR_RETURN(const PeerDifference version, co_await compare_with_peer(page, peer));
+      if (version.cut) page_end = std::min(page_end, *version.cut);
+      co_await add_parts(version.received.get_partitions());
+    }
+    // Later pages may delete what lies beyond the end of this one.
+    if (!merged.empty() &&
+        count_bytes_before(merged, page_end.position) > replication::kMaxAtomicRepairBytes) {
+      break;
+    }
+    if (page_end == end) co_return merged;
+    bounds.start = std::move(page_end);
+  }
+  co_return std::nullopt;
 }
 
 Task<ChunkData> SliceSynchronizer::select_missing_data(const Step& step,

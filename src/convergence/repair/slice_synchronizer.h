@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "convergence/repair/repair_context.h"
 
 namespace widecore::convergence {
@@ -57,6 +59,14 @@ class SliceSynchronizer {
   Task<Result<PeerDifference>> fetch_difference(const Step& step, const RepairPeer& peer,
                                                 std::vector<uint64_t> peer_sums);
   Task<Result<>> deliver_differences(const Step& step);
+  // Whether `step` has the partition of `key` in several parts, or not all of it.
+  bool is_split_partition(const Step& step, const ChunkPartition& key) const;
+  // Gives all participants the merge of their versions of a partition, if that is small.
+  Task<Result<>> deliver_small_merge(const Step& step, const ChunkPartition& key);
+  // Returns nothing if the merge exceeds kMaxAtomicRepairBytes, or the versions exceed
+  // kMaxAtomicVersionBytes on average.
+  Task<Result<std::optional<ByteBuffer>>> read_small_merge(const Step& step,
+                                                           const ChunkPartition& key);
   // `destination` is an index of job_.peers, or nothing for this core.
   Task<ChunkData> select_missing_data(const Step& step, std::optional<size_t> destination,
                                       uint64_t& fragment_count) const;
@@ -74,6 +84,8 @@ class SliceSynchronizer {
   bool is_finished_ = false;
   // Set while a peer has much more data than this core.
   bool is_streaming_ = false;
+  // The tokens and keys for which deliver_small_merge() has run, from bounds_.start on.
+  std::set<std::pair<Token, std::string>> merged_partitions_;
   RepairSummary summary_;
 };
 

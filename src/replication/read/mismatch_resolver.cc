@@ -14,6 +14,7 @@ constexpr Duration kSpareReplicaTimeout = 100ms;
 constexpr int kMaxAlternativeReadCount = 21;
 // Fits the smallest commit log segment.
 constexpr size_t kRepairPartBytes = 16_KiB;
+constexpr Duration kOversizedRetryInterval = 1s;
 
 std::vector<const ReadResult*> list_versions(std::span<const std::optional<ReadResult>> results) {
   std::vector<const ReadResult*> versions;
@@ -266,10 +267,48 @@ Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconcil
     const ReadRequest request{.command = command, .mode = ReadMode::after_sync};
     CO_ASSIGN_OR_RETURN(results, co_await read_replicas(request, RequestKind::repair_read));
   }
-  if (!has_whole_partition(command.slice, list_versions(results))) co_return false;
+  Semaphore::Permit permit;
+  if (!has_whole_partition(command.slice, list_versions(results))) {
+    CO_ASSIGN_OR_RETURN(permit, co_await read_large_versions(command, results));
+    if (!permit) co_return false;
+  }
   CO_ASSIGN_OR_RETURN(const ByteBuffer merged, co_await repair_complete_versions(results));
   select_from_partition(command_, merged, reconciled);
   co_return true;
+}
+
+// Each read starts at the beginning, because two pages could hold a part of a concurrent batch.
+Task<Result<Semaphore::Permit>> MismatchResolver::read_large_versions(const ReadCommand& command,
+                                                                      ReplicaResults& results) {
+  auto& oversized = repairer_.oversized_partition_;
+  Semaphore::Permit permit;
+  for (ReadRequest request{command};;) {
+    co_await yield_if_needed();
+    const ReadResult merged = reconcile_results(command, command.slice, list_versions(results));
+    if (!merged.has_more) co_return permit;
+    if (!is_short_read(command, merged)) break;
+    if (request.command.byte_limit >= kMaxAtomicVersionBytes) {
+      oversized = {command.key.table_id, command.key.token,
+                   get_cached_time() + kOversizedRetryInterval};
+      break;
+    }
+    if (oversized.table_id == command.key.table_id && oversized.token == command.key.token &&
+        get_cached_time() < oversized.retry_time) {
+      break;
+    }
+    request.command.byte_limit *= 2;
+    results.clear();
+    permit = {};
+    permit =
+        co_await repairer_.large_read_bytes_.acquire(request.command.byte_limit, options_.deadline);
+    if (!permit) {
+      co_return make_error(ErrorCode::overloaded,
+                           "read repair found no memory for a read of {} bytes before the deadline",
+                           request.command.byte_limit);
+    }
+    CO_ASSIGN_OR_RETURN(results, co_await read_replicas(request, RequestKind::repair_read));
+  }
+  co_return Semaphore::Permit();
 }
 
 Task<Result<ByteBuffer>> MismatchResolver::repair_complete_versions(const ReplicaResults& results) {

@@ -57,6 +57,11 @@ class MismatchResolver {
                                                          int& remaining_read_count);
   // Returns false if the partition is too large.
   Task<Result<bool>> repair_whole_partition(ReadResult& reconciled);
+  // Replaces `results`, of which some have reached the byte limit of `command`, with complete
+  // versions. Returns an empty permit if one exceeds kMaxAtomicVersionBytes, or their merge exceeds
+  // that byte limit. The permit covers their memory.
+  Task<Result<Semaphore::Permit>> read_large_versions(const ReadCommand& command,
+                                                      ReplicaResults& results);
   // Gives the replicas the merge of those `results` that are whole partitions, and returns it.
   Task<Result<ByteBuffer>> repair_complete_versions(const ReplicaResults& results);
   // Without what may be purged.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/messages/repair_mutation.h"
 #include "replication/read/partition_round.h"
 #include "replication/read/read_planner.h"
 #include "replication/read/read_repair_budget.h"
@@ -48,6 +49,15 @@ class ReadRepairer {
   ReplicationMetrics& metrics_;
   Semaphore background_repair_slots_{64};
   ReadRepairBudget budget_;
+  // Bounds the sum of the byte limits of the reads above kMaxAtomicRepairBytes.
+  Semaphore large_read_bytes_{kMaxAtomicVersionBytes};
+  // The last partition with a version above kMaxAtomicVersionBytes. Until `retry_time`, reads that
+  // page through its outdated data do not repeat the large reads.
+  struct {
+    TableId table_id = 0;
+    Token token = 0;
+    MonotonicTime retry_time;
+  } oversized_partition_;
 };
 
 }  // namespace widecore::replication

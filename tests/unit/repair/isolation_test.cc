@@ -158,22 +158,45 @@ TEST_F(LargePartitionRepairTest, RepairKeepsABatchAboveTheSegmentSizeWhole) {
 }
 
 // The parameter is the index of the node that leads the repair.
-class ShrunkPartitionRepairTest : public RepairFixture,
-                                  public testing::WithParamInterface<size_t> {};
+class ShrunkPartitionRepairTest : public RepairFixture, public testing::WithParamInterface<size_t> {
+ protected:
+  // Writes 400 KiB.
+  void write_large_rows(size_t index, int first_row, Timestamp timestamp) {
+    for (int row = first_row; row < first_row + 40; ++row) {
+      const std::vector changes{make_row(row, timestamp, std::string(10_KiB, 'x'))};
+      write_to_store(index, "key", storage::encode_changes(changes));
+    }
+  }
+  // The batch replaces the partition by a first and a last row.
+  void write_batch(size_t index) {
+    using storage::Change;
+    const std::vector batch{
+        Change{.kind = Change::Kind::partition_deletion, .liveness = {2, UINT32_MAX}},
+        make_row(0, 3, "first row"), make_row(100, 3, "last row")};
+    write_to_store(index, "key", storage::encode_changes(batch));
+  }
+  // The first mutation with a row of the batch must have both.
+  void expect_whole_batch(size_t index) {
+    EXPECT_LT(read_from_store(index, "key").size(), 10_KiB);
+    bool has_first_row = false;
+    bool has_last_row = false;
+    run_on_node(index, 0, [&](CoreServices& node) {
+      return visit_log_records(*node.store, [&](const storage::LogRecord& record) {
+        has_first_row |= record.mutation.partition.contains("first row");
+        has_last_row |= record.mutation.partition.contains("last row");
+        EXPECT_EQ(has_first_row, has_last_row) << index;
+      });
+    });
+    EXPECT_TRUE(has_first_row) << index;
+  }
+};
 
 // Node 0 has missed the batch that replaced its 400 KiB by a first and a last row, and node 2 has
 // missed both.
 TEST_P(ShrunkPartitionRepairTest, EachMutationHasBothRowsOfTheBatchOrNeither) {
-  using storage::Change;
   start_cluster({1, 1, 1});
-  for (int row = 1; row <= 40; ++row) {
-    const std::vector changes{make_row(row, 1, std::string(10_KiB, 'x'))};
-    write_to_store(0, "key", storage::encode_changes(changes));
-  }
-  const std::vector batch{
-      Change{.kind = Change::Kind::partition_deletion, .liveness = {2, UINT32_MAX}},
-      make_row(0, 3, "first row"), make_row(41, 3, "last row")};
-  write_to_store(1, "key", storage::encode_changes(batch));
+  write_large_rows(0, 1, 1);
+  write_batch(1);
   ASSERT_OK(synchronize_ring(GetParam()));
   for (const size_t index : {0, 2}) {
     EXPECT_EQ(read_from_store(index, "key"), read_from_store(1, "key"));
@@ -184,6 +207,20 @@ TEST_P(ShrunkPartitionRepairTest, EachMutationHasBothRowsOfTheBatchOrNeither) {
       });
     });
   }
+}
+
+// Node 1 also has 400 KiB, which only node 0 has overwritten.
+TEST_P(ShrunkPartitionRepairTest, TwoLargeVersionsShowNoPartOfTheBatch) {
+  core_memory_bytes_ = 64_MiB;  // No log record is flushed and removed.
+  start_cluster({1, 1, 1});
+  write_large_rows(0, 1, 1);
+  write_batch(1);
+  write_large_rows(1, 41, 4);
+  for (int row = 41; row <= 80; ++row) {
+    write_to_store(0, "key", storage::encode_changes(std::vector{make_row(row, 5, "small")}));
+  }
+  ASSERT_OK(synchronize_ring(GetParam()));
+  for (const size_t index : {0, 2}) expect_whole_batch(index);
 }
 
 INSTANTIATE_TEST_SUITE_P(Leaders, ShrunkPartitionRepairTest, testing::Range<size_t>(0, 3));

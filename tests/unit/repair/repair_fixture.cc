@@ -7,9 +7,8 @@ using server::CoreServices;
 
 void RepairFixture::start_cluster(std::vector<uint32_t> core_counts) {
   for (const uint32_t core_count : core_counts) {
-    // The memory gives chunks of 16 KiB.
-    machines_.push_back(
-        &simulation_.add_machine({.core_count = core_count, .memory_bytes_per_core = 16_MiB}));
+    machines_.push_back(&simulation_.add_machine(
+        {.core_count = core_count, .memory_bytes_per_core = core_memory_bytes_}));
   }
   configuration_.seeds = {machines_[0]->get_name()};
   nodes_.resize(machines_.size());

@@ -44,6 +44,7 @@ class RepairFixture : public testing::Test {
 
   Simulation simulation_;
   server::Configuration configuration_{.data_directory = "/data", .repair_interval_s = 0s};
+  size_t core_memory_bytes_ = 16_MiB;  // It gives chunks of 16 KiB.
   ReplicationSettings replication_{.replication_factor = 3};
   // The table option. The tests repeat one byte in their values, and depend on the stored sizes.
   NameMap<std::string> compression_ = {{"enabled", "false"}};

@@ -6,15 +6,15 @@
 namespace widecore::replication {
 namespace {
 
-// Known issue: each replica exceeds the limit of atomic repair with rows that only the other has
-// deleted, so the partition is repaired by the slice although its merge is small.
-TEST(LargeVersionsTest, RepairOfASliceCopiesAllRowsOfItsBatch) {
+// Each replica exceeds the limit of atomic repair with `row_count` rows of 10 KiB that only the
+// other has deleted. Returns the rows of node 1 after a read of the last row of node 0's batch.
+RowValues read_slice_of_large_versions(uint32_t row_count) {
   constexpr Bytes kKey = "user";
   ReplicaCluster cluster{
       {{1}, {1}, {1}}, {.replication_factor = 3}, 1, {.uses_tracked_reads = false}};
   cluster.get_machine(2).kill_process();
   const std::string large_value(10_KiB, 'x');
-  for (uint32_t row = 0; row < 40; ++row) {
+  for (uint32_t row = 0; row < row_count; ++row) {
     cluster.write_to_store(0, kKey, make_row_write(0, row, 4, large_value));
     cluster.write_to_store(1, kKey, make_row_deletion(0, row, 5));
     cluster.write_to_store(1, kKey, make_row_write(2, row, 1, large_value));
@@ -25,8 +25,18 @@ TEST(LargeVersionsTest, RepairOfASliceCopiesAllRowsOfItsBatch) {
                      make_row_write(1, 1, 3, "first"), make_row_write(3, 1, 3, "last")}));
   ByteBuffer ranges;
   append_range(ranges, {make_prefix({3}), kMaxPosition});
-  ASSERT_OK(cluster.read_rows(0, kKey, ConsistencyLevel::quorum, {.ranges = ranges}));
-  const RowValues rows = cluster.read_from_store(1, kKey);
+  EXPECT_OK(cluster.read_rows(0, kKey, ConsistencyLevel::quorum, {.ranges = ranges}));
+  return cluster.read_from_store(1, kKey);
+}
+
+TEST(LargeVersionsTest, RepairOfASliceCopiesAllRowsOfItsBatch) {
+  for (const uint32_t row_count : {40, 400}) {
+    EXPECT_THAT(read_slice_of_large_versions(row_count), testing::ElementsAre("first", "last"));
+  }
+}
+
+TEST(LargeVersionsTest, KnownIssueVersionsAboveTheReadLimitAreRepairedByTheSlice) {
+  const RowValues rows = read_slice_of_large_versions(420);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rows, testing::ElementsAre("first", "last")),
                           "has 1 element");
 }
