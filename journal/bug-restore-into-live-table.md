@@ -18,16 +18,21 @@ A snapshot without horizons counts as having the greatest that was possible at i
 
 A later tester lowered `gc_grace_seconds`, compacted, and raised it again, which hid the purge from both checks. When a node sees the option rise, its purge state now keeps the table's horizon.
 
-## Still open
+## The first restore into another table
 
-The first restore into another table is not checked. Such a table never had the rows, but it can have purged a deletion of their keys. A node cannot tell it from a table that was
-never written, since a purge leaves no trace. The refusal would therefore hit every restore into a new cluster with a short `gc_grace_seconds`.
+A new or truncated table never had the rows, but it can have purged a deletion of their keys. After the purge its store looks like one that was never written, and a refusal
+by the horizon alone would hit every restore into a new cluster with a short `gc_grace_seconds`.
+
+A replica therefore records the trace before the purge. When a round raises its fence or horizon, it looks for tables that have data and no hold. For each it saves, with
+that raise, a time before the first write: its previous fence, or the table's creation. A restore is refused only if the table's horizon has passed both that time and the snapshot.
+
+Memtables do not know their oldest tombstone, so any write counts. Purges by an earlier release are not recorded, and stay undetected for `gc_grace_seconds` after the upgrade, or for ever in an empty table.
 
 ## Cost
 
-One more request to each replica. `purge_state` has version 3. A restore into the snapshot's own table is refused after `gc_grace_seconds`, also if nothing was deleted.
+One more request to each replica. `purge_state` has version 3. A restore into the snapshot's own table, or another that clients have written, is refused after `gc_grace_seconds`, also if nothing was deleted.
 
 ## Tests
 
 `PurgeBetweenSnapshotsTest.RestoreIntoTheLiveTableReturnsNoPurgedRow`, `PurgeUnderATemporaryGraceIsRemembered`, `RestoreAfterTheEndOfTheHoldReturnsNoPurgedRow` and `BackupUnderTheSnapshotOfALaterTruncateIsNotComplete`.
-`KnownIssueFirstRestoreIntoAnotherTableIgnoresItsPurges` is an expected failure. Three tests that merge into a live table after a purge round now pass the flag.
+`FirstRestoreIntoAnotherTableReturnsNoPurgedRow` and `OldSnapshotIsRestoredIntoATableWithOnlyRecentWrites` cover the first restore. Three tests that merge into a live table after a purge round now pass the flag.

@@ -374,7 +374,8 @@ Task<Result<>> Node::create_purge_service() {
   std::vector<convergence::PurgeCore> cores;
   cores.reserve(services_by_core_.size());
   for (const CoreServices& core : services_by_core_) {
-    cores.push_back({core.purge_gate.get(), core.cluster.get(), core.coordinator.get()});
+    cores.push_back(
+        {core.purge_gate.get(), core.cluster.get(), core.coordinator.get(), core.store.get()});
   }
   CoreServices& services = get_services();
   services.purge = std::make_unique<convergence::PurgeService>(

@@ -39,6 +39,12 @@ PurgeState collect_former_horizons(const PurgeState& state, const Schema& old_sc
   return horizons;
 }
 
+std::vector<storage::Store*> list_stores(const std::vector<PurgeCore>& cores) {
+  std::vector<storage::Store*> stores(cores.size());
+  std::ranges::transform(cores, stores.begin(), &PurgeCore::store);
+  return stores;
+}
+
 // Returns the replicas of `token` in any keyspace of `schema` that `metadata` has.
 std::set<NodeId> list_replicas(const cluster::ClusterMetadata& metadata, const Schema& schema,
                                Token token) {
@@ -98,7 +104,8 @@ PurgeService::PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, P
              [this](ClockEstimate estimate) -> Task<> {
                co_await run_on_all_cores(
                    [&] { cores_[get_core_id()].gate->install_clock_estimate(estimate); });
-             }) {}
+             }),
+      first_writes_(list_stores(cores_)) {}
 
 Task<Result<>> PurgeService::load_state() {
   Result<PurgeState> state =
@@ -126,6 +133,8 @@ Task<> PurgeService::start_service() {
   });
   cores_[0].cluster->add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
     if (&old_metadata.get_schema() == &metadata.get_schema()) return;
+    first_writes_.record_new_tables(old_metadata.get_schema(), metadata.get_schema(),
+                                    subtract_saturating(clock_.get_seconds(), options_.margin));
     PurgeState addition =
         collect_former_horizons(get_state(), old_metadata.get_schema(), metadata.get_schema());
     if (addition != PurgeState(addition.get_reset()))
@@ -387,6 +396,12 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
 }
 
 Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest request) {
+  PurgeState first_writes(get_state().get_reset());
+  if (request.min_write_time > get_state().get_min_write_time() ||
+      request.range_state.horizon.time != 0) {
+    co_await first_writes_.collect_first_write_times(get_state(), get_metadata()->get_schema(),
+                                                     first_writes);
+  }
   // A restart may have come with an older disk, which lacks what the round has repaired.
   if (request.process_id != process_id_) {
     co_return make_error(ErrorCode::conflict, "a replica restarted during the purge round");
@@ -400,6 +415,7 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest requ
                          "the replay of a logged batch began during the purge round");
   }
   PurgeState addition(get_state().get_reset());
+  addition.merge_from(first_writes);
   addition.raise_min_write_time(request.min_write_time);
   addition.raise_range_state(request.first_token, request.last_token, request.range_state);
   CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));

@@ -8,6 +8,7 @@
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/cluster_clock.h"
+#include "convergence/purge/first_write_tracker.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_messages.h"
 #include "replication/coordinator.h"
@@ -27,6 +28,7 @@ struct PurgeCore {
   PurgeGate* gate = nullptr;
   cluster::ClusterService* cluster = nullptr;
   replication::Coordinator* coordinator = nullptr;
+  storage::Store* store = nullptr;
 };
 
 // A purge round between its two halves.
@@ -156,6 +158,7 @@ class PurgeService {
   const PurgeOptions options_;
   uint64_t process_id_ = get_random()();  // Also new after a PurgeReset.
   ClusterClock clock_;
+  FirstWriteTracker first_writes_;
   Semaphore state_mutex_{1};
   // What the callers that wait for the mutex will add. One save stores all of it.
   PurgeState queued_additions_;

@@ -51,6 +51,11 @@ WallSeconds PurgeState::get_hold_time(TableId table_id) const {
   return has_hold_time(table_id) ? hold_times_.at(table_id) : 0;
 }
 
+std::optional<WallSeconds> PurgeState::find_first_write_time(TableId table_id) const {
+  const auto entry = first_write_times_.find(table_id);
+  return entry == first_write_times_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
   uint64_t epoch = get_range_state(first).epoch;
   for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last;
@@ -109,6 +114,11 @@ void PurgeState::raise_former_horizon(TableId table_id, WallSeconds time) {
   if (time > get_former_horizon(table_id)) former_horizons_[table_id] = time;
 }
 
+void PurgeState::lower_first_write_time(TableId table_id, WallSeconds time) {
+  WallSeconds& first_time = first_write_times_.try_emplace(table_id, time).first->second;
+  first_time = std::min(first_time, time);
+}
+
 void PurgeState::apply_reset(const PurgeReset& reset) {
   reset_ = reset;
   min_write_time_ = std::min(min_write_time_, reset.max_fence_time);
@@ -117,6 +127,7 @@ void PurgeState::apply_reset(const PurgeReset& reset) {
     state.horizon.time = std::min(state.horizon.time, reset.max_horizon_time);
   }
   for (auto& [table_id, time] : former_horizons_) time = std::min(time, reset.max_horizon_time);
+  for (auto& [table_id, time] : first_write_times_) time = std::min(time, reset.max_horizon_time);
   // The fence is one margin before the time of the reset, and the horizon two.
   const int64_t reset_time = 2 * int64_t{reset.max_fence_time} - reset.max_horizon_time;
   for (auto& [table_id, time] : hold_times_) time = std::min<int64_t>(time, reset_time);
@@ -131,6 +142,7 @@ void PurgeState::merge_from(const PurgeState& other) {
   if (reset_ < other.reset_) apply_reset(other.reset_);
   for (const auto& [table_id, time] : other.hold_times_) raise_hold_time(table_id, time);
   for (const auto& [table_id, time] : other.former_horizons_) raise_former_horizon(table_id, time);
+  for (const auto& [id, time] : other.first_write_times_) lower_first_write_time(id, time);
   has_erasure_ |= other.has_erasure_;
   raise_min_write_time(other.min_write_time_);
   for (auto entry = other.ranges_.begin(); entry != other.ranges_.end(); ++entry) {

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/serialization.h"
@@ -11,7 +12,7 @@
 #include "storage/sstable/token_span.h"
 
 // What a node has durably promised in purge rounds; docs/purging.md describes the protocol. Every
-// field only grows within one PurgeReset, so states merge in any order and rounds may overlap.
+// field is monotonic within one PurgeReset, so states merge in any order and rounds may overlap.
 namespace widecore::convergence {
 
 struct PurgeHorizon {
@@ -77,6 +78,9 @@ class PurgeState {
   // The greatest purge horizon that the table had before a raise of its gc_grace_seconds, or 0.
   WallSeconds get_former_horizon(TableId table_id) const;
   WallSeconds get_hold_time(TableId table_id) const;
+  // A time before the first write to the table. Absent if no round has found data in it before its
+  // first hold.
+  std::optional<WallSeconds> find_first_write_time(TableId table_id) const;
   // Whether erase-deleted-data has ever been run in the cluster.
   bool has_erasure() const { return has_erasure_; }
   // The greatest epoch of the tokens from `first` through `last`.
@@ -95,6 +99,7 @@ class PurgeState {
   // Starts a hold: nothing of the table is purged that could not be if it had died at `time`.
   void raise_hold_time(TableId table_id, WallSeconds time);
   void raise_former_horizon(TableId table_id, WallSeconds time);
+  void lower_first_write_time(TableId table_id, WallSeconds time);
   void record_erasure() { has_erasure_ = true; }
   void merge_from(const PurgeState& other);
 
@@ -107,13 +112,15 @@ class PurgeState {
   // Keyed by the first token of a range, which extends to the next key. Ranges are independent of
   // the ring, so they stay valid when it changes.
   std::map<Token, RangePurgeState> ranges_;
-  std::map<TableId, WallSeconds> hold_times_;       // From format version 2 on.
-  PurgeReset reset_;                                // From format version 2 on.
-  std::map<TableId, WallSeconds> former_horizons_;  // From format version 3 on.
-  bool has_erasure_ = false;                        // From format version 3 on.
+  std::map<TableId, WallSeconds> hold_times_;         // From format version 2 on.
+  PurgeReset reset_;                                  // From format version 2 on.
+  std::map<TableId, WallSeconds> former_horizons_;    // From format version 3 on.
+  bool has_erasure_ = false;                          // From format version 3 on.
+  std::map<TableId, WallSeconds> first_write_times_;  // From format version 3 on.
 
  public:
-  WIDECORE_FIELDS(min_write_time_, ranges_, hold_times_, reset_, former_horizons_, has_erasure_)
+  WIDECORE_FIELDS(min_write_time_, ranges_, hold_times_, reset_, former_horizons_, has_erasure_,
+                  first_write_times_)
 };
 
 }  // namespace widecore::convergence

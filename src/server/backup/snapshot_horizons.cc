@@ -139,16 +139,18 @@ bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
   const Uuid& cluster_id = node.get_services().cluster->get_metadata()->get_topology().cluster_id;
   const bool is_own_table = origin.cluster_id == cluster_id && source.table_id == target.table_id;
   WallSeconds grace = target.options.gc_grace_seconds;
-  if (is_own_table) {
-    grace = std::min<WallSeconds>(grace, source.options.gc_grace_seconds);
-  } else if (!state.has_hold_time(target.table_id)) {
-    return false;
-  }
+  if (is_own_table) grace = std::min<WallSeconds>(grace, source.options.gc_grace_seconds);
+  // Present if the table had data before any restore.
+  const std::optional<WallSeconds> first_write_time =
+      is_own_table ? 0 : state.find_first_write_time(target.table_id);
+  if (!first_write_time && !state.has_hold_time(target.table_id)) return false;
   const WallSeconds former_horizon = state.get_former_horizon(target.table_id);
   const bool counts_former_horizon =
-      is_own_table || former_horizon > state.get_hold_time(target.table_id);
+      first_write_time || former_horizon > state.get_hold_time(target.table_id);
   return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
-    const WallSeconds time = range.delivered_time.value_or(subtract_margins(node, origin, 1));
+    const WallSeconds time =
+        std::max(first_write_time.value_or(0),
+                 range.delivered_time.value_or(subtract_margins(node, origin, 1)));
     if (counts_former_horizon && former_horizon > time) return true;
     const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
       return range_state.horizon.get_table_horizon(target.table_id, grace) > time;
@@ -156,7 +158,8 @@ bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
     // A table under the hold of an earlier restore has purged nothing since that restore.
     return std::ranges::any_of(
         state.list_matching_spans(state, range.span, is_purged), [&](storage::TokenSpan span) {
-          return is_own_table || state.get_purge_horizon(target.table_id, span.first, grace) != 0;
+          return first_write_time ||
+                 state.get_purge_horizon(target.table_id, span.first, grace) != 0;
         });
   });
 }

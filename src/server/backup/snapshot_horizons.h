@@ -30,7 +30,7 @@ void record_former_horizons(Node& node, const Schema& schema, SnapshotOrigin& or
 Task<Result<convergence::PurgeState>> fetch_purge_state(Node& node, const TableList& tables);
 
 // Whether, by `state`, `target` may have purged a deletion of rows that the snapshot has of
-// `source`. It knows of such rows in the snapshot's own table, and in one that has had a restore.
+// `source`. It is false for another table that has never had data.
 bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
                                const SnapshotOrigin& origin, const TableSchema& source,
                                const TableSchema& target);

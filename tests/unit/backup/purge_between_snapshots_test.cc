@@ -226,15 +226,38 @@ TEST_F(PurgeBetweenSnapshotsTest, SnapshotsThatStartFarApartAreStillIncompleteWi
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may lack deletions");
 }
 
-// A known issue: the table looks like one that was never written.
-TEST_F(PurgeBetweenSnapshotsTest, KnownIssueFirstRestoreIntoAnotherTableIgnoresItsPurges) {
+TEST_F(PurgeBetweenSnapshotsTest, FirstRestoreIntoAnotherTableReturnsNoPurgedRow) {
   create_row();
   run_on_all_nodes("snapshot", {{"name", "backup"}});
   execute_queries({"TRUNCATE ks.t"});
   purge_row();
-  std::ignore = run_command(0, "restore", {{"name", "backup"}});
-  const size_t row_count = select_rows(kSelectAll).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 0U), "row_count");
+  for (const size_t index : {0, 1, 2}) {
+    cluster_.get_machine(index).cut_power();
+    start_node(index);
+  }
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "backup"}}),
+              HasSubstr("--allow-purged-deletions"));
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+
+  // Purge rounds over a table without data do not count.
+  execute_queries({"TRUNCATE ks.t"});
+  simulation_.run_for(60s);
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+  EXPECT_THAT(select_rows(kSelectAll), testing::SizeIs(1));
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, OldSnapshotIsRestoredIntoATableWithOnlyRecentWrites) {
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 60",
+                   "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
+  run_on_all_nodes("snapshot", {{"name", "backup"}});
+  execute_queries({"TRUNCATE ks.t"});
+  simulation_.run_for(120s);
+  execute_queries({"INSERT INTO ks.t (k, v) VALUES (2, 2)"});
+  simulation_.run_for(20s);
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+  EXPECT_THAT(select_rows(kSelectAll), testing::SizeIs(2));
 }
 
 }  // namespace
