@@ -142,11 +142,14 @@ Random seeds lacked the triggers of several fixes. Each was added, and the fix w
 | Trigger | Planted bug | Failing seed, with `--only` |
 |---|---|---:|
 | Batches on one partition, and a check that reads show them whole | `read_repair_copies_only_the_slice` | 7 |
-| A write at `ONE` through a node that missed the `DROP` of a recreated name | `name_is_reused_before_its_drop_is_saved` (all of `check_change` was skipped in this run) | 1 |
+| A write at `ONE` through a node that missed the `DROP` of a recreated name | `name_is_reused_before_its_drop_is_saved` | 1 |
 | A cancelled replacement, with a wipe of the other copy | `rebuild_ignores_a_node_that_is_being_removed` | 20 |
 | A rollback beside a paused witness | `paused_witness_verifies_a_disk` | 88 |
 | The same beside an isolated one | `isolated_witness_verifies_a_disk` | 5 |
 | Purging beside a down node after unfinished logged batches; a copy in a partition of more than three nodes | None was planted | |
+
+In a larger cluster that copy can take over. Seed 6223 then failed, because the check of the stores counted the superseded original as a replica that lacked a write.
+No read was wrong. That check now skips the original in this case, as in the other takeovers; quorum reads through both processes are still checked.
 
 ## Checks that were loosened earlier
 

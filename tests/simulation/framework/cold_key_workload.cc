@@ -228,7 +228,7 @@ Result<> ColdKeyWorkload::check_all_replicas() {
 
 Task<> ColdKeyWorkload::check_store(size_t node) {
   const auto metadata = cluster_.get_node(node).get_services().cluster->get_metadata();
-  if (!find_cold_table(*metadata)) co_return;
+  if (!find_cold_table(*metadata) || node == superseded_node_) co_return;
   const size_t quorum = get_read_placement(*metadata).get_replicas(0).size() / 2 + 1;
   for (const size_t index : co_await list_missing_keys(node, kRecentKeyCount)) {
     if (!acknowledged_keys_[index].is_required_in(metadata->get_topology())) continue;

@@ -30,6 +30,9 @@ class ColdKeyWorkload {
   void start_writes(int key_count, std::optional<size_t> node = {});
   // Starts reads and writes through a second process of `node`.
   void start_requests_to_copy(size_t node, const IpAddress& address);
+  // The store of `node` counts as no replica while a copy may have superseded its process. Quorum
+  // reads through either process are still checked.
+  void set_superseded_node(std::optional<size_t> node) { superseded_node_ = node; }
 
   // Reads the store of each replica. All nodes must have recovered, and no transition may run.
   // Errors: internal: a replica lacks an acknowledged key.
@@ -83,6 +86,7 @@ class ColdKeyWorkload {
   std::vector<int32_t> unacknowledged_keys_;
   // By topology epoch and index of the key.
   std::map<std::pair<uint64_t, size_t>, std::set<size_t>> lacking_nodes_;
+  std::optional<size_t> superseded_node_;
   Result<> verdict_;
 };
 

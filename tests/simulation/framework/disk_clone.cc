@@ -96,10 +96,18 @@ class DiskClone {
         simulation_.partition_machines(*first, *second);
       }
     }
+    // With two peers on its side, the copy may leave the original without a quorum and take over.
+    const bool may_take_over = machines.size() - first_side_size > 2;
+    if (may_take_over) {
+      faults_.get_history().begin_superseded_copy(get_time());
+      faults_.get_cold_keys().set_superseded_node(node_);
+    }
     cluster_.start_copy(node_, copy);
     for (int step = 0; step < 5; ++step) send_requests(copy, kMaxStep);
     original.cut_power();
     copy.cut_power();
+    if (may_take_over) faults_.get_history().end_superseded_copy(get_time());
+    faults_.get_cold_keys().set_superseded_node(std::nullopt);
     simulation_.heal_network();
     return start_as_member(copy, original);
   }
