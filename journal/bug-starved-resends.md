@@ -15,3 +15,7 @@ Queueing at the replica would also order the writes of different coordinators. I
 **Cost.** While a replica refuses writes, a new one waits up to 16 ms before it is sent there.
 
 **Test.** `DegradedReplicaTest.NewerWritesStarveNoneAtAFullLogQueue`: 2,241 of 30,000 writes failed without the fix.
+
+**A regression of that fix,** found before its release by a random seed of the simulation: a write that ended as `Overloaded` was applied. With a full local log and a down replica,
+a round failed while its write to the third replica was still queued. The queue sent it while the coordinator waited for its log, and the next round forgot that.
+The coordinator now asks each round again before it replaces it. Test: `DegradedReplicaTest.OverloadedWriteIsNotSentFromTheResendQueue`, in which 234 of 2,217 refused writes were stored.

@@ -131,6 +131,9 @@ A fifth independent model, which wrote none of these tests, read the changes to 
 | `LargePartitionRepairTest` counts distinct mutations | Accepted. A second copy of the same mutation shows no part of a batch |
 | `block_connection` waits 2.5 s instead of 1 s, after a first read | Accepted. Both only establish that the write is blocked, and no assertion changed |
 | The expected failure of a large partition loads three times as much | Accepted. The bug was narrowed, and the README says so |
+| Further expected failures that became assertions: a rollback's cleanup, a first restore, large bounds, large versions, expired values | Accepted. Where a bug was only narrowed, a new expected failure shows the rest |
+| `RecordOnADiskThatReturnsAfterSomeRoundsIsAppliedNowhere` has 96 batches instead of 12 | Accepted. None may be applied; only its precondition, a discarded batch, is met more easily |
+| The simulated founder and one formation test start without the founding delay | Accepted. The delay is a safety fix; later starts keep it, and `TakeoverTest.AllSeedsWithEmptyDisksRejoin*` checks it. The formation's limit of 1 s no longer applies to the defaults |
 | `NodeGroupTest::send_query`, `StopHazardTest`, signatures, patterns of planted bugs | Accepted; no check is weaker |
 | `replica_choice_test.cc` since `eded327` | Accepted, with the reservations of the second and third review. The limits are unchanged, but the disk reads of stock routing are summed over four runs, so an excess in one run counts a quarter |
 

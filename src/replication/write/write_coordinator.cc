@@ -96,6 +96,8 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     const MonotonicTime start_time = get_cached_time();
     const MonotonicTime round_deadline =
         std::min(options.deadline, start_time + kMaxWriteRoundDuration);
+    // The previous round may have sent a queued write since its outcome.
+    if (round) may_be_applied |= round->may_be_applied();
     round = rounds_.start_round(plan, mutation, stamp, round_deadline);
     const LogSequence sequence = deliveries_.get_last_submitted_sequence();
     co_await round->wait_for_outcome();

@@ -269,6 +269,34 @@ TEST_F(DegradedReplicaTest, NewerWritesStarveNoneAtAFullLogQueue) {
   EXPECT_GT(cluster.read_metric(1, "widecore_storage_rejected_writes_total"), 0);
 }
 
+// A round fails at the local log and at node 2, while its write to node 1 is still queued.
+TEST_F(DegradedReplicaTest, OverloadedWriteIsNotSentFromTheResendQueue) {
+  cluster.get_machine(2).kill_process();
+  set_disk_latency(0, 10s);
+  set_disk_latency(1, 20ms);
+  const std::string row = make_row_write(1, 1, 1, std::string(4_KiB, 'x'));
+  std::vector<std::string> refused_keys;
+  const auto write_key = [&](int index) -> Task<> {
+    co_await sleep_for(index * 100us);
+    const std::string key = std::to_string(index);
+    const Result<> result = co_await cluster.get_node(0).coordinators[0]->write(
+        cluster.get_replica_map(), {make_partition_key(key), row},
+        ReplicaCluster::make_options(ConsistencyLevel::quorum));
+    if (get_error_code(result) == ErrorCode::overloaded) refused_keys.push_back(key);
+  };
+  cluster.simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
+    WaitGroup writers;
+    for (int index = 0; index < 3000; ++index) writers.spawn(write_key(index));
+    co_await writers.wait();
+  });
+  cluster.simulation.run_for(1s);
+  ASSERT_FALSE(refused_keys.empty());
+  const auto is_stored = [&](const std::string& key) {
+    return !cluster.read_from_store(1, key).empty();
+  };
+  EXPECT_EQ(std::ranges::count_if(refused_keys, is_stored), 0);
+}
+
 TEST_F(DegradedReplicaTest, FrozenReplicaDelaysEachBulkWriterAtMostOnce) {
   EXPECT_THAT(write_keys(5000), testing::IsEmpty());
   cluster.get_machine(2).pause_process();
