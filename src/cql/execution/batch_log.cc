@@ -33,9 +33,6 @@ constexpr Duration kReplayDelay = 5s;
 constexpr Duration kArrivalMargin = 60s;
 // Every this many passes reads all rows, which finds those that arrived later still.
 constexpr int kPassesPerFullPass = 120;
-// From this level on, every node takes part in PurgeService::announce_batch_replay(), which a
-// record on a replica that a settling has skipped depends on.
-constexpr uint16_t kSkippedReplicaFeatureLevel = 4;
 
 void append_number_component(ByteBuffer& position, int64_t number) {
   char bytes[sizeof(number)];
@@ -67,10 +64,9 @@ std::vector<std::shared_ptr<const TableSchema>> list_batch_logs(const Schema& sc
   return tables;
 }
 
-// Makes `options` require all of `replicas` except `skipped_nodes`. ALL is unavailable in a
-// keyspace that has fewer nodes than its replication factor.
-void require_replicas(replication::RequestOptions& options, std::span<const NodeId> replicas,
-                      const std::set<NodeId>& skipped_nodes = {}) {
+// Makes `options` require all of `replicas`. ALL is unavailable in a keyspace that has fewer nodes
+// than its replication factor.
+void require_replicas(replication::RequestOptions& options, std::span<const NodeId> replicas) {
   constexpr ConsistencyLevel kLevels[] = {ConsistencyLevel::one, ConsistencyLevel::two,
                                           ConsistencyLevel::three};
   options.consistency = !replicas.empty() && replicas.size() <= std::size(kLevels)
@@ -78,30 +74,8 @@ void require_replicas(replication::RequestOptions& options, std::span<const Node
                             : ConsistencyLevel::all;
   if (replicas.size() > std::numeric_limits<uint64_t>::digits) return;
   for (size_t index = 0; index < replicas.size(); ++index) {
-    options.required_replica_mask |= uint64_t{!skipped_nodes.contains(replicas[index])} << index;
+    options.required_replica_mask |= uint64_t{1} << index;
   }
-}
-
-// A record may have been stored at LOCAL_QUORUM, so each datacenter must keep a majority.
-Result<> check_remaining_quorums(const cluster::ClusterMetadata& metadata,
-                                 const ReplicaMap& replica_map, Token token,
-                                 const std::set<NodeId>& skipped_nodes) {
-  const auto get_datacenter = [&](NodeId node) -> std::string_view {
-    if (replica_map.get_settings().strategy != ReplicationStrategy::network_topology) return {};
-    return metadata.get_node(node).datacenter;
-  };
-  const std::span<const NodeId> replicas = replica_map.get_replicas(token);
-  std::map<std::string_view, int> surplus_counts;
-  for (const NodeId node : replicas) {
-    surplus_counts[get_datacenter(node)] += skipped_nodes.contains(node) ? -1 : 1;
-  }
-  for (const NodeId node : replicas) {
-    if (skipped_nodes.contains(node) && surplus_counts[get_datacenter(node)] <= 0) {
-      return make_error(ErrorCode::unavailable,
-                        "node {} is down, and a batch log has no quorum in its datacenter", node);
-    }
-  }
-  return {};
 }
 
 // The cell and the tombstone of a row have one timestamp, so the tombstone always wins.
@@ -541,32 +515,25 @@ Task<> BatchLog::replay_periodically() {
   }
 }
 
-// The running replicas are fenced, and then exactly those are read. They meet every quorum, so they
-// have the record of each batch that has begun. is_batch_obsolete() handles any other record.
+// A row that only one replica has may still be replayed, so every replica is fenced and then read.
 Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
   CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
   const auto metadata = cluster_.get_metadata();
   const cluster::Epoch topology_epoch = metadata->get_topology().epoch;
   const auto tables = list_batch_logs(metadata->get_schema());
-  const bool may_skip_nodes = metadata->get_schema().feature_level >= kSkippedReplicaFeatureLevel;
   std::set<NodeId> nodes;
-  std::set<NodeId> skipped_nodes;
   for (const auto& table : tables) {
     const auto replica_map = metadata->find_replica_map(table->keyspace);
     for (int bucket = 0; bucket < kBucketCount; ++bucket) {
-      const Token token = compute_token(make_bucket_key(bucket));
-      for (const NodeId node : replica_map->get_replicas(token)) {
-        if (nodes.contains(node) || skipped_nodes.contains(node)) continue;
-        (may_skip_nodes && !cluster_.is_node_up(node) ? skipped_nodes : nodes).insert(node);
-      }
-      CO_RETURN_IF_ERROR(check_remaining_quorums(*metadata, *replica_map, token, skipped_nodes));
+      const auto replicas = replica_map->get_replicas(compute_token(make_bucket_key(bucket)));
+      nodes.insert(replicas.begin(), replicas.end());
     }
     co_await yield_if_needed();
   }
   CO_ASSIGN_OR_RETURN(time, co_await purge_->fence_writes(std::move(nodes), time, topology_epoch));
   // A record that no settling has read may have appeared. After a topology change, the replicas
   // that know of its replay may no longer be probed.
-  const std::tuple changes(purge_->get_probe_change_count(), topology_epoch, skipped_nodes);
+  const std::pair changes(purge_->get_probe_change_count(), topology_epoch);
   if (std::exchange(settled_changes_, changes) != changes) settled_times_.clear();
 
   std::map<TableId, WallSeconds> settled_times;
@@ -584,7 +551,7 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
       const auto replicas = replica_map->get_replicas(compute_token(row.bucket_key));
       if (replicas.empty()) continue;
       replication::RequestOptions options;
-      require_replicas(options, replicas, skipped_nodes);
+      require_replicas(options, replicas);
       CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), *replica_map, ranges, options));
     }
   }

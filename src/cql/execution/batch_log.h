@@ -1,10 +1,8 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <span>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "cql/query_options.h"
@@ -117,8 +115,8 @@ class BatchLog {
   convergence::PurgeService* purge_ = nullptr;  // It is used on core 0.
   // By batch log table: the last result of settle_batches().
   std::map<TableId, WallSeconds> settled_times_;
-  // PurgeService::get_probe_change_count(), the topology epoch and the skipped nodes at that time.
-  std::tuple<uint64_t, uint64_t, std::set<NodeId>> settled_changes_;
+  // PurgeService::get_probe_change_count() and the topology epoch at that time.
+  std::pair<uint64_t, uint64_t> settled_changes_;
   // By batch log table: the time before which this core has found no row left.
   std::map<TableId, int64_t> replayed_times_;
   // By row position: the progress of each mutation of a batch whose replay has failed.

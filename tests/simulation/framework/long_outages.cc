@@ -105,9 +105,9 @@ void stop_nodes_during_batches(TestCluster& cluster, InsertWorkload& inserts,
   inserts.start_logged_batches(kBatchCount, window);
   simulation.run_for(draw_duration(random, 2s, 15s));
   if (settings.has_fast_purging) {
-    // Purge rounds then skip one node, which may have a record of an unfinished batch.
+    // Purge rounds must wait for this node, which may have a record of an unfinished batch.
     const size_t down_node = inserts.draw_node();
-    log_info("purging while node{} is down", down_node);
+    log_info("node{} stays down for several purge rounds", down_node);
     cluster.get_machine(down_node).cut_power();
     for (const size_t node : nodes) {
       if (node != down_node) cluster.start_node(node);
