@@ -51,7 +51,7 @@ and discarded after that and a day. With `gc_grace_seconds = 0`, two of five nod
 | Replay as a new write | Resurrects rows whose later tombstones were purged. |
 | Hold the horizon at the oldest record that a quorum of each bucket has | Tolerates a dead node. But a record that only that node has surfaces later, and cannot be told from one whose mutations were partly applied, unless its abort is agreed by a further protocol. Not built. |
 | Hold the horizon at the oldest record of all replicas | The record's time is its coordinator's, so a fast clock defeats it. Not built. |
-| Fence all replicas of the batch logs, read them at `ALL`, and replay every record before the round's repair (chosen) | Needs no new message or file, so replicas of earlier releases take part. One dead node delayed purging everywhere, until settling [skipped it](bug-down-node-stops-purging.md). |
+| Fence all replicas of the batch logs, read them at `ALL`, and replay every record before the round's repair (chosen) | Needs no new message or file, so replicas of earlier releases take part. One dead node [delays purging everywhere](bug-down-node-stops-purging.md), which costs disk space only. |
 
 - The leader first fetches the newest metadata, or a leader that was paused could miss a new batch log.
 - The fallback for rounds of earlier releases asks the replicas for their fence. It used to infer the

@@ -125,7 +125,7 @@ A fifth independent model, which wrote none of these tests, read the changes to 
 | Change | Verdict |
 |---|---|
 | Expected failures that became assertions: erasure, passwords, missed tables, delayed `TRUNCATE`, unlogged batches, metadata forks, list appends, scan timeouts, batch purging, a broken link | Accepted, and stricter. Where a fix refuses the request, the refusal is asserted |
-| `RecordThatOnlyAStoppedNodeHas*` | Accepted. With `gc_grace_seconds = 0` it now expects the unacknowledged batch to be dropped whole. That follows from a fix of disk use, not of safety, but is within the promise. The old assertions run with a grace period |
+| `RecordThatOnlyAStoppedNodeHas*` | A version that expected the unacknowledged batch to be dropped whole was accepted. The original is restored, because that [change was undone](bug-down-node-stops-purging.md) |
 | `CoordinatorWithoutReplicasStillAcceptsASupersededOriginal` was deleted | Accepted. It compared metadata; `SupersededQuorumTest` checks the answers of quorum reads. No test has a coordinator without replicas there now |
 | Three restore tests pass `allow_purged_deletions` | Accepted. Their table has no grace period, so the restore is now refused. The assertions are unchanged |
 | `LargePartitionRepairTest` counts distinct mutations | Accepted. A second copy of the same mutation shows no part of a batch |
@@ -164,7 +164,7 @@ No read was wrong. That check now skips the original in this case, as in the oth
 | A second voter is lost only after the first has its vote | Kept. `recover-metadata-quorum` may lose schema changes, and has directed tests |
 | Upgrade tests and the Node.js driver in CI | Restored. They are still skipped in a checkout without the Git history |
 | `FailureAtAnyStepNeverPurgesUnrepairedTombstone` avoids scheduled rounds | Kept. It writes past replication, and 2 of 4 seeds fail without its restarts. Random seeds check the scheduled rounds |
-| `BatchPurgeTest` has no replica groups | Kept. With groups, three cases often miss their preconditions. In a later run, 18 of 19 passed, and the last missed one. Random seeds have groups, batches and purging beside a down node |
+| `BatchPurgeTest` has no replica groups | Kept. With groups, three cases often miss their preconditions. In a later run, 18 of 19 passed, and the last missed one. Random seeds have groups, batches and purge rounds beside a down node |
 | Reads at `ONE` beside a superseded copy | Narrowed: none is exempt while the original is paused (400 seeds pass), and `SupersededNodeTest` checks all members. The rest stays, because the bug is open and the workload does not know a read's coordinator |
 | Losses after log corruption, late requests with fast purging, the date of unread input | Kept; their causes remain |
 | The audit's exemptions during an upgrade | Narrowed to an old binary of 0.1.0; they also applied to 0.2.0. The audit was not run with this change. Its tolerance for expiry was never changed |
