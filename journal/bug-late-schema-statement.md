@@ -53,3 +53,23 @@ and none of 200 from 2 threads or of 300 at once. None of 300 concurrent column 
 |---|---|
 | Has no timestamp, and its connection stays open | A new one on a connection that was idle. Drivers spread successive statements over such connections |
 | Is from a clock that is fast by the delay, give or take 1 s, and arrives before the time on its repetition | A new one from a correct clock, after a statement of another client with a fast clock |
+
+## Gaps of the index
+
+An independent model that tested the `CreationIndex` found the first three with real processes, and the last by reading. The first is a regression.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A delayed `DROP` discarded an object that a client with a slow clock, or without timestamps, had created again | The repetition erased the entry, and with it its own timestamp | The statement is also compared with those of the last 256 outcomes that precede the creation of what it discards. Later outcomes do not count, so concurrent column drops still pass |
+| A `TRUNCATE` that was delayed by under 1 s was applied after an earlier statement from a fast clock | The entry kept the future timestamp, which a current statement ignores | The same |
+| A single node applied a statement that arrived together with the FIN of its connection | The check ran before the reader had consumed the end of the stream | The socket's TCP state is read at the start of the execution too |
+| A client with a constant timestamp could never drop what it had created | An equal timestamp counts as a repetition | A timestamp counts as absent if it is over an hour from the arrival time, and the target's `CREATE` or `ADD` had it too |
+
+**Cost.** A client cannot drop what it has just created while its clock is behind the timestamp of another client's earlier statement for that name.
+A constant timestamp is still refused while it is within an hour of the time, and in a second `TRUNCATE` or `DROP` of a table that another client created: that equals a driver's repetition.
+
+**Tests.** `DelayedTruncationTest.Drops*OfACreator*`, `.EarlierStatementOfAFastClockHidesNoRepetition`, `.ClientWithAConstantTimestampDiscardsWhatItCreated`,
+and `test_single_node_refuses_a_drop_whose_connection_has_ended`.
+
+**Open.** After 256 further metadata changes, the first two return. `DelayedTruncationTest.StillDiscardsLaterWritesOfASlowCreatorAfterAnEviction` is an expected failure.
+A fix would keep entries for dropped names for an hour, which changes the format of the metadata state; that is untried.

@@ -19,14 +19,21 @@ std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
 // The client of a delayed DROP or TRUNCATE may have repeated it and written data.
 Result<> check_statement_order(const MetadataState& state, const SchemaChange& change,
                                StatementOrigin origin) {
-  if (!origin.client_timestamp ||
-      !state.creations.is_superseded(change, *origin.client_timestamp, origin.arrival_time) ||
+  if (!origin.client_timestamp) return {};
+  std::vector<Creation> recent_changes;
+  for (const ChangeOutcome& outcome : state.outcomes) {
+    if (outcome.is_discarded_by(change)) {
+      recent_changes.push_back({outcome.epoch, outcome.client_timestamp});
+    }
+  }
+  if (!state.creations.is_superseded(change, *origin.client_timestamp, origin.arrival_time,
+                                     recent_changes) ||
       !state.evaluate_change(change, state.epoch + 1)) {
     return {};
   }
   return make_error(ErrorCode::unavailable,
                     "a schema statement with the same or a later client timestamp than {} has "
-                    "created or truncated the same object, so this one was not applied; it was "
+                    "changed the same object, so this one was not applied; it was "
                     "delayed or repeated, or the clocks of the clients differ",
                     *origin.client_timestamp);
 }

@@ -65,7 +65,7 @@ struct ChangeOutcome {
   std::string error_message;
   // Only a schema change that was applied at feature level 3 or higher has these.
   std::optional<QualifiedName> target{};
-  std::optional<int64_t> client_timestamp{};  // Only earlier versions read it.
+  std::optional<int64_t> client_timestamp{};
   WIDECORE_FIELDS(request_id, epoch, error_code, error_message, target, client_timestamp)
 
   Result<> get_result() const;

@@ -61,17 +61,31 @@ void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& 
 }
 
 bool CreationIndex::is_superseded(const SchemaChange& change, int64_t client_timestamp,
-                                  MonotonicTime arrival_time) const {
+                                  MonotonicTime arrival_time,
+                                  std::span<const Creation> recent_changes) const {
   if (!discards_data(change)) return false;
   const int64_t now = get_wall_microseconds();
   const int64_t arrival = now - to_microseconds(get_monotonic_time() - arrival_time);
   const bool is_current = client_timestamp >= arrival - kClockToleranceMicroseconds &&
                           client_timestamp <= arrival + kClockToleranceMicroseconds;
-  const auto is_later = [&](const Creation& creation, uint64_t min_delay = 0) {
+  // A timestamp that is far from the time, and that the CREATE had too, is a constant. It gives no
+  // order, like an absent one.
+  if (!is_plausible_delay(std::min(client_timestamp, arrival),
+                          std::max(client_timestamp, arrival)) &&
+      is_created_at(change, client_timestamp)) {
+    return false;
+  }
+  const auto has_later_timestamp = [&](const Creation& creation, uint64_t min_delay) {
     if (!creation.client_timestamp) return false;
     // A fast clock must not block the clients whose clocks are correct.
     if (is_current && *creation.client_timestamp > now) return false;
     return is_plausible_delay(client_timestamp, *creation.client_timestamp, min_delay);
+  };
+  const auto is_later = [&](const Creation& creation, uint64_t min_delay = 0) {
+    return has_later_timestamp(creation, min_delay) ||
+           std::ranges::any_of(recent_changes, [&](const Creation& other) {
+             return other.epoch <= creation.epoch && has_later_timestamp(other, min_delay);
+           });
   };
   const auto has_later_contents = [&](const TableEntry& table) {
     return is_later(table.contents, kMinIndirectDelayMicroseconds);
@@ -91,6 +105,19 @@ bool CreationIndex::is_superseded(const SchemaChange& change, int64_t client_tim
          std::ranges::any_of(alteration->dropped_columns, [&](const std::string& name) {
            const auto column = table->added_columns.find(name);
            return column != table->added_columns.end() && is_later(column->second);
+         });
+}
+
+bool CreationIndex::is_created_at(const SchemaChange& change, int64_t client_timestamp) const {
+  const QualifiedName target = find_change_target(change).value();
+  const auto keyspace = keyspaces_.find(target.keyspace);
+  if (keyspace == keyspaces_.end()) return false;
+  if (keyspace->second.keyspace.client_timestamp == client_timestamp) return true;
+  const TableEntry* table = find_table(target);
+  if (table == nullptr) return false;
+  return table->table.client_timestamp == client_timestamp ||
+         std::ranges::any_of(std::views::values(table->added_columns), [&](const Creation& column) {
+           return column.client_timestamp == client_timestamp;
          });
 }
 

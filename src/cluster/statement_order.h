@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 
 #include "model/schema_change.h"
@@ -33,9 +34,10 @@ class CreationIndex {
   void record_change(const Schema& old_schema, const SchemaChange& change, Creation creation);
 
   // Whether a statement that its client sent no earlier than `change` has created an object that
-  // `change` discards.
+  // `change` discards, or has preceded its creation. `recent_changes` are the known entries for the
+  // target of `change`. They include a repetition whose object another client has created again.
   bool is_superseded(const SchemaChange& change, int64_t client_timestamp,
-                     MonotonicTime arrival_time) const;
+                     MonotonicTime arrival_time, std::span<const Creation> recent_changes) const;
   // Returns the epoch of the last CREATE or TRUNCATE of `table`, or 0 if that is unknown.
   uint64_t get_contents_epoch(const QualifiedName& table) const;
 
@@ -55,6 +57,9 @@ class CreationIndex {
   };
 
   const TableEntry* find_table(const QualifiedName& name) const;
+  // Whether a statement with `client_timestamp` created the keyspace or the table of `change`, or
+  // added a column to that table.
+  bool is_created_at(const SchemaChange& change, int64_t client_timestamp) const;
 
   NameMap<KeyspaceEntry> keyspaces_;
 };

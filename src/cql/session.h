@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -78,6 +79,9 @@ struct Session {
   ClientClock client_clock;
   // Core 0 reads it before it proposes a schema change, so access it through std::atomic_ref.
   bool has_input_ended = false;
+  // If set, returns whether the end of the input has reached this host, even if it is unread.
+  // Call it on the connection's core.
+  std::function<bool()> poll_end_of_input{};
 };
 
 // The output of one request.

@@ -32,7 +32,8 @@ struct BatchingIntervals {
 // The TCP bytes of a connection that have reached this host, whether or not they were read.
 struct ArrivedInput {
   uint64_t end_offset = 0;
-  Duration min_age{};  // Of the last byte.
+  Duration min_age{};      // Of the last byte.
+  bool has_ended = false;  // The peer's end of stream or reset has arrived too.
 };
 
 // Returns `interval`, which is meant for a fully loaded core, reduced for the current load.

@@ -410,6 +410,11 @@ class DelayedTruncationTest : public MissedRemovalTest {
     send_delayed_statement(kTruncation, clock_error, delay);
     return write_after_statements({kTruncation}, clock_error);
   }
+  void evict_outcomes() {
+    for (size_t index = 0; index < cluster::MetadataState::kMaxOutcomeCount; ++index) {
+      ASSERT_OK(execute_query(1, fmt::format("CREATE TYPE simulation.u{} (a int)", index)));
+    }
+  }
 };
 
 TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterItsRepetition) {
@@ -436,9 +441,7 @@ TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterTheEvictionOfItsRepetition) {
   send_delayed_statement(kTruncation, 0s, 30s);
   ASSERT_OK(execute_dated_query(kTruncation, 0s));
   ASSERT_OK(execute_query(1, kInsertRow));
-  for (size_t index = 0; index < cluster::MetadataState::kMaxOutcomeCount; ++index) {
-    ASSERT_OK(execute_query(1, fmt::format("CREATE TYPE simulation.u{} (a int)", index)));
-  }
+  evict_outcomes();
   ASSERT_LT(simulation.get_elapsed_time(), arrival_time);
   simulation.run_for(arrival_time + 2s - simulation.get_elapsed_time());
   EXPECT_EQ(count_rows(1, kSelectRow), 1U);
@@ -462,6 +465,76 @@ TEST_F(DelayedTruncationTest, DropsNoKeyspaceThatWasCreatedAgain) {
   send_delayed_statement("DROP KEYSPACE other", 0s, 1500ms);
   write_after_statements({"DROP KEYSPACE other", creation}, 0s);
   EXPECT_OK(execute_dated_query("DROP KEYSPACE other", 0s));
+}
+
+TEST_F(DelayedTruncationTest, DropsNoTableOrColumnOfACreatorWithAnotherClock) {
+  for (const std::optional<Duration> clock_error : {std::optional<Duration>(-10s), {}}) {
+    for (const auto [drop, creation] :
+         {std::pair<std::string_view, std::string_view>("DROP TABLE simulation.t", kCreateTable),
+          {"ALTER TABLE simulation.t DROP value", "ALTER TABLE simulation.t ADD value int"}}) {
+      send_delayed_statement(drop, 0s, 1500ms);
+      ASSERT_OK(execute_dated_query(drop, 0s));
+      ASSERT_EQ(write_after_statements({creation}, clock_error), 1U);
+      simulation.heal_network();
+    }
+  }
+}
+
+TEST_F(DelayedTruncationTest, DropsNoKeyspaceOfACreatorWithoutTimestamps) {
+  const std::string_view creation =
+      "CREATE KEYSPACE other WITH replication = "
+      "{'class': 'SimpleStrategy', 'replication_factor': 3}";
+  ASSERT_OK(execute_dated_query(creation, 0s));
+  send_delayed_statement("DROP KEYSPACE other", 0s, 1500ms);
+  ASSERT_OK(execute_dated_query("DROP KEYSPACE other", 0s));
+  write_after_statements({creation}, std::nullopt);
+  EXPECT_OK(execute_dated_query("DROP KEYSPACE other", 0s));
+}
+
+TEST_F(DelayedTruncationTest, EarlierStatementOfAFastClockHidesNoRepetition) {
+  ASSERT_OK(execute_dated_query(kTruncation, 1min));
+  send_delayed_statement(kTruncation, 0s, 800ms);
+  simulation.run_for(100ms);
+  EXPECT_EQ(write_after_statements({kTruncation}, 0s), 1U);
+}
+
+TEST_F(DelayedTruncationTest, ClientWithAConstantTimestampDiscardsWhatItCreated) {
+  const auto execute_statement = [&](std::string_view text) {
+    const auto send_request = [&] {
+      protocol::QueryRequest request{text, {}};
+      request.parameters.default_timestamp = 1234;
+      return send_direct_request(cluster.get_machine(1).get_address(), make_frame(request), 20s);
+    };
+    return simulation.run_task(client, send_request).message;
+  };
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_OK(
+        execute_statement("CREATE KEYSPACE other WITH replication = "
+                          "{'class': 'SimpleStrategy', 'replication_factor': 3}"));
+    for (const std::string_view text :
+         {"DROP KEYSPACE other", "CREATE TABLE simulation.u (id int PRIMARY KEY)",
+          "TRUNCATE simulation.u", "TRUNCATE simulation.u", "DROP TABLE simulation.u",
+          "ALTER TABLE simulation.t ADD extra int", "ALTER TABLE simulation.t DROP extra"}) {
+      ASSERT_OK(execute_statement(text));
+    }
+  }
+  // A driver's repetition has the same timestamp too, whatever the error of its clock.
+  ASSERT_OK(execute_statement(kTruncation));
+  EXPECT_EQ(get_error_code(execute_statement(kTruncation)), ErrorCode::unavailable);
+}
+
+// An expected failure: see journal/bug-late-schema-statement.md.
+TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesOfASlowCreatorAfterAnEviction) {
+  const Duration arrival_time = simulation.get_elapsed_time() + 30s;
+  send_delayed_statement("DROP TABLE simulation.t", 0s, 30s);
+  ASSERT_OK(execute_dated_query("DROP TABLE simulation.t", 0s));
+  ASSERT_OK(execute_dated_query(kCreateTable, -10s));
+  ASSERT_OK(execute_query(1, kInsertRow));
+  evict_outcomes();
+  ASSERT_LT(simulation.get_elapsed_time(), arrival_time);
+  simulation.run_for(arrival_time + 2s - simulation.get_elapsed_time());
+  const bool has_table = execute_query(1, kSelectRow).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_table), "has_table");
 }
 
 TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterItsClientClosedTheConnection) {

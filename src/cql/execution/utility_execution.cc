@@ -122,6 +122,9 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
   const auto* schema_statement = std::get_if<SchemaStatement>(&plan.statement);
   const bool is_destructive =
       schema_statement != nullptr && discards_data(schema_statement->change);
+  if (is_destructive && session.poll_end_of_input && session.poll_end_of_input()) {
+    std::atomic_ref(session.has_input_ended).store(true);
+  }
   const auto precondition = [&, login = session.login](const Schema& schema) -> Result<> {
     RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtProposal));
     if (is_destructive) RETURN_IF_ERROR(check_client_is_waiting(session));

@@ -48,7 +48,8 @@ class SimulatedStream final : public SocketStream {
 
   ArrivedInput get_arrived_input() const override {
     return {get_delivered_offset() + endpoint_->input.size(),
-            endpoint_->network->get_input_age(*endpoint_)};
+            endpoint_->network->get_input_age(*endpoint_),
+            endpoint_->has_input_ended || endpoint_->error_number != 0};
   }
 
   void close_transport() override { close_if_open(*endpoint_); }

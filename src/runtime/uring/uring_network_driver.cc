@@ -19,6 +19,8 @@ constexpr Duration kAcceptRetryDelay = 10ms;
 constexpr Duration kMaxKernelTickError = 100ms;
 // Less than any receive buffer whose window has closed.
 constexpr size_t kMinResetInputBytes = 32_KiB;
+// TCP_ESTABLISHED of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
+constexpr uint8_t kTcpStateEstablished = 1;
 
 struct NativeAddress {
   NativeAddress() = default;
@@ -156,12 +158,13 @@ class UringStream final : public SocketStream {
 
   // FIONREAD would omit the bytes of completions that have not been handled yet.
   ArrivedInput get_arrived_input() const override {
-    if (is_shut_down_) return {get_delivered_offset()};
+    if (is_shut_down_) return {.end_offset = get_delivered_offset(), .has_ended = true};
     tcp_info info{};
     socklen_t size = sizeof(info);
-    getsockopt(socket_->get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    const bool has_info = getsockopt(socket_->get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0;
     return {std::max<uint64_t>(info.tcpi_bytes_received, get_delivered_offset()),
-            std::max<Duration>(info.tcpi_last_data_recv * 1ms - kMaxKernelTickError, {})};
+            std::max<Duration>(info.tcpi_last_data_recv * 1ms - kMaxKernelTickError, {}),
+            has_info && info.tcpi_state != kTcpStateEstablished};
   }
 
   // Ends the pending requests. The descriptor stays open until then, so that its number is not

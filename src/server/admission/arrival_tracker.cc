@@ -42,7 +42,7 @@ void ArrivalTracker::start_sampling() {
 void ArrivalTracker::take_sample() {
   // The core may be preempted around the system call, so each bound has its own clock reading.
   const MonotonicTime previous_time = std::exchange(sample_time_, get_monotonic_time());
-  const auto [arrived_offset, min_age] = socket_.get_arrived_input();
+  const auto [arrived_offset, min_age, has_ended] = socket_.get_arrived_input();
   // The TLS record with the last consumed byte may contain further requests.
   const uint64_t consumed_offset = socket_.get_transport_offset(0);
   if (arrived_offset <= consumed_offset && socket_.get_unconsumed_bytes() == 0 &&

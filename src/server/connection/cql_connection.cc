@@ -31,7 +31,11 @@ CqlConnection::CqlConnection(RequestServices& services, Socket socket)
       handshake_(socket_, services.cluster, services.options.authenticator),
       writer_(socket_, handshake_.get_startup_options(), services.metrics,
               services.options.batching_interval),
-      executor_(services, socket_, handshake_, writer_) {}
+      executor_(services, socket_, handshake_, writer_) {
+  handshake_.get_session().poll_end_of_input = [this] {
+    return socket_.get_arrived_input().has_ended;
+  };
+}
 
 Task<> CqlConnection::serve_frames(const PendingLogin& pending_login) {
   co_await read_frames(pending_login);
