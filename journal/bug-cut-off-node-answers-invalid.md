@@ -18,3 +18,6 @@ A majority has saved each successful change, so one of them has it. If too few a
 **Cost.** An invalid statement takes a round trip to the voters. Without them it gets Unavailable, with the original message.
 
 **Tests.** `ClientAvailabilityTest.UsesATableThatAnIsolatedNodeLacks` and `NewlyIsolatedNodeReportsNoMissedTableAsInvalid`.
+
+**Regression.** An independent model that tested loads found that the Java driver could not connect while most voters were down: it reads `system.peers` only after Invalid for `system.peers_v2`.
+The voters are now asked only if the compilation has looked up a keyspace that is not a system keyspace. Test: `ClientAvailabilityTest.IsolatedNodeReportsSchemaIndependentErrorsAsInvalid`.

@@ -47,8 +47,10 @@ bool needs_recompilation(const PreparedStatement& statement, std::string_view te
 
 Result<PreparedStatement> compile_with_id(std::string_view text, std::string_view keyspace,
                                           std::optional<StatementIdKind> id_kind,
-                                          const Schema& schema, const Schema& system_schema) {
-  ASSIGN_OR_RETURN(StatementPlan plan, compile_statement(text, keyspace, schema, system_schema));
+                                          const Schema& schema, const Schema& system_schema,
+                                          bool* uses_schema = nullptr) {
+  ASSIGN_OR_RETURN(StatementPlan plan,
+                   compile_statement(text, keyspace, schema, system_schema, uses_schema));
   PreparedStatement statement{.plan = std::make_shared<StatementPlan>(std::move(plan))};
   if (!id_kind) return statement;
   statement.id_kind = *id_kind;
@@ -84,15 +86,17 @@ Task<Result<StatementPointer>> StatementRegistry::compile_text(
   bool has_caught_up = false;
   while (true) {
     const auto metadata = services_.cluster.get_metadata();
+    bool uses_schema = false;
     Result<PreparedStatement> compiled =
         co_await services_.long_jobs.run_job(text.size() > kMaxInlineTextSize, [&] {
           return compile_with_id(text, keyspace, id_kind, metadata->get_schema(),
-                                 services_.system_schema);
+                                 services_.system_schema, &uses_schema);
         });
     if (!compiled) {
       Error& error = compiled.error();
       // The statement may name an object whose creation this node has missed.
-      if (error.code == ErrorCode::invalid_argument && !std::exchange(has_caught_up, true)) {
+      if (error.code == ErrorCode::invalid_argument && uses_schema &&
+          !std::exchange(has_caught_up, true)) {
         if (const Result<> status = co_await services_.cluster.catch_up_with_voters(); !status) {
           // Drivers try another node after Unavailable, but not after Invalid.
           error.code = ErrorCode::unavailable;

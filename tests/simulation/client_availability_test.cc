@@ -170,6 +170,20 @@ TEST_F(ClientAvailabilityTest, NewlyIsolatedNodeReportsNoMissedTableAsInvalid) {
   EXPECT_EQ(get_error_code(send_query(0, "SELECT k FROM ks.absent")), ErrorCode::invalid_argument);
 }
 
+// The Java driver reads system.peers only after Invalid for system.peers_v2.
+TEST_F(ClientAvailabilityTest, IsolatedNodeReportsSchemaIndependentErrorsAsInvalid) {
+  cluster.isolate_node(2);
+  const auto connection = open_connection(2);
+  for (const std::string_view text :
+       {"SELECT * FROM system.peers_v2", "SELECT absent FROM system.local", "SELECT k FROM t"}) {
+    ByteBuffer frame;
+    protocol::append_request_frame(frame, 0, protocol::QueryRequest{text});
+    const auto response =
+        simulation.run_task(client, [&] { return connection->call(frame, kNoDeadline); });
+    EXPECT_EQ(get_error_code(response), ErrorCode::invalid_argument) << text;
+  }
+}
+
 TEST_F(ClientAvailabilityTest, IsolatedNodeLeavesNoPeerReportedAsDown) {
   const auto connection = track_down_addresses(0);
   cluster.isolate_node(0);

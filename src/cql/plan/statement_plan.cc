@@ -70,6 +70,8 @@ class StatementCompiler {
     return {};
   }
 
+  bool uses_schema() const { return uses_schema_; }
+
  private:
   const KeyspaceSchema* find_keyspace(std::string_view name) const {
     return (is_system_keyspace(name) ? system_schema_ : schema_).find_keyspace(name);
@@ -84,6 +86,7 @@ class StatementCompiler {
           "No keyspace has been specified. USE a keyspace, or explicitly specify "
           "keyspace.tablename");
     }
+    uses_schema_ = uses_schema_ || !is_system_keyspace(keyspace_name);
     const KeyspaceSchema* keyspace = find_keyspace(keyspace_name);
     if (keyspace == nullptr) return make_invalid_error("keyspace {} does not exist", keyspace_name);
     const auto table = keyspace->tables.find(name.name);
@@ -122,6 +125,7 @@ class StatementCompiler {
   StatementPlan& plan_;
   size_t term_count_ = 0;
   size_t work_bytes_ = 0;
+  bool uses_schema_ = false;
 };
 
 const Restrictions& get_first_restrictions(const StatementPlan& plan) {
@@ -145,13 +149,17 @@ std::vector<uint16_t> find_routing_markers(const Restrictions& restrictions) {
 }  // namespace
 
 Result<StatementPlan> compile_statement(std::string_view text, std::string_view session_keyspace,
-                                        const Schema& schema, const Schema& system_schema) {
+                                        const Schema& schema, const Schema& system_schema,
+                                        bool* uses_schema) {
+  if (uses_schema != nullptr) *uses_schema = false;
   ASSIGN_OR_RETURN(const ParsedStatement parsed, parse_statement(text));
   StatementPlan plan{.markers = std::vector<BindMarker>(parsed.marker_count),
                      .estimated_bytes = sizeof(StatementPlan) + 2 * text.size()};
   StatementCompiler compiler(session_keyspace, schema, system_schema, plan);
-  RETURN_IF_ERROR(
-      std::visit([&](const auto& body) { return compiler.compile_body(body); }, parsed.statement));
+  const Result<> status =
+      std::visit([&](const auto& body) { return compiler.compile_body(body); }, parsed.statement);
+  if (uses_schema != nullptr) *uses_schema = compiler.uses_schema();
+  RETURN_IF_ERROR(status);
   if (std::ranges::count(plan.markers, nullptr, &BindMarker::table) > 0) {
     return make_invalid_error("the statement has a bind marker without a receiver");
   }

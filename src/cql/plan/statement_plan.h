@@ -37,10 +37,12 @@ struct StatementPlan {
   size_t implied_bytes = 0;
 };
 
-// `system_schema` must outlive the result.
+// `system_schema` must outlive the result. `uses_schema`, unless null, is set to whether the
+// outcome depends on `schema`.
 // Errors: those of parse_statement(); invalid_argument; unauthorized: a write to a system table.
 Result<StatementPlan> compile_statement(std::string_view text, std::string_view session_keyspace,
-                                        const Schema& schema, const Schema& system_schema);
+                                        const Schema& schema, const Schema& system_schema,
+                                        bool* uses_schema = nullptr);
 
 // Returns the metadata of a PREPARED result.
 protocol::PreparedResult describe_plan(const StatementPlan& plan, Bytes statement_id);
