@@ -11,3 +11,18 @@
 **Cost.** Up to 48 small calls every 30 s instead of four. A start takes up to 0.5 s longer while a member is unreachable.
 
 **Test.** `ClockMajorityTest.MinorityWithConsecutiveIdsOutvotesNoNode`.
+
+## Stopped nodes kept their votes
+
+**Found by** an independent model that tested purging, as a regression of the fix above.
+
+**Symptom.** Five of nine clocks stepped, and their nodes were stopped. The other four kept refusing all writes. Two stopped nodes also let two later wrong clocks of seven win.
+
+**Cause.** All members are now compared, so no running peer displaced the last reading of a stopped one.
+
+**Fix.** A node remembers the last time on which its own clock and the majority agreed. If a peer does not answer while another does, its reading is discarded if it differs from that time, and the peer is down or outvoted.
+Discarding every stopped peer's reading was rejected: a cut-off minority would then accept a common step of its clocks.
+
+**Limit.** A cut-off group cannot tell whether the clocks that left it became wrong or correct. If all were wrong and only the others were corrected, it accepts its own again until the partition ends.
+
+**Tests.** `StaleClockReadingTest.*`.

@@ -176,6 +176,7 @@ WallSeconds ClusterClock::get_median_seconds() {
 Task<> ClusterClock::reset_offsets() {
   confirmed_clock_.reset_offsets();
   peer_offsets_.clear();
+  accepted_offset_.reset();
   co_await publish_estimate();
 }
 
@@ -220,7 +221,8 @@ Task<> ClusterClock::run_measurement_loop() {
   }
 }
 
-// A peer that does not answer keeps its last reading, so an isolated node still detects a step.
+// A peer that does not answer usually keeps its last reading, so that the nodes of a partition
+// still detect a step of their clocks.
 Task<bool> ClusterClock::measure_peers() {
   const std::vector<NodeId> peers = select_peers(cluster_);
   if (peers.empty()) {
@@ -235,8 +237,11 @@ Task<bool> ClusterClock::measure_peers() {
   const std::vector<Result<PeerOffsets>> outcomes = co_await when_all(std::move(calls));
   // The selection changes while an isolated node marks its peers down.
   if (peers.empty() || std::ranges::any_of(outcomes, &Result<PeerOffsets>::has_value)) {
-    std::erase_if(peer_offsets_,
-                  [&](const auto& entry) { return std::ranges::count(peers, entry.first) == 0; });
+    std::erase_if(peer_offsets_, [&](const auto& entry) {
+      const auto peer = std::ranges::find(peers, entry.first);
+      return peer == peers.end() ||
+             (!outcomes[peer - peers.begin()] && is_obsolete_reading(entry.first, entry.second));
+    });
   }
   std::optional<Duration> confirmed_offset;
   for (size_t index = 0; index < peers.size(); ++index) {
@@ -258,6 +263,14 @@ Task<bool> ClusterClock::measure_peers() {
     return peer_offsets_.contains(peer) ||
            (!cluster_.is_node_up(peer) && peer_offsets_.size() >= kMinReadingCount);
   });
+}
+
+// A step of the local clock alone leaves `accepted_offset_` unchanged, so it discards no reading. A
+// reading that is in the majority survives a lost response while its peer is up.
+bool ClusterClock::is_obsolete_reading(NodeId peer, Duration offset) const {
+  return accepted_offset_ &&
+         std::chrono::abs(offset - *accepted_offset_) > margin_ + kCallTimeout &&
+         (!cluster_.is_node_up(peer) || !estimate_.is_current_offset(offset));
 }
 
 ClockEstimate::Majority ClusterClock::compute_majority() {
@@ -301,6 +314,9 @@ Task<> ClusterClock::publish_estimate() {
   if (!peer_offsets_.empty()) {
     if (needs_peer_clock_ && can_verify_local_clock()) needs_peer_clock_ = false;
     estimate_.majority = compute_majority();
+    if (!needs_peer_clock_ && estimate_.is_current_offset(local_offset_)) {
+      accepted_offset_ = estimate_.majority->max_offset;
+    }
     confirmed_offset = std::min(confirmed_offset, estimate_.majority->min_offset);
   }
   estimate_.confirmed_offset = confirmed_offset;

@@ -46,6 +46,8 @@ class ClusterClock {
   Task<> run_measurement_loop();
   // Returns false if one of the peers has never answered, and should be asked again soon.
   Task<bool> measure_peers();
+  // Whether the last reading `offset` of `peer`, which has not answered, should lose its vote.
+  bool is_obsolete_reading(NodeId peer, Duration offset) const;
   ClockEstimate::Majority compute_majority();
   // Whether the local clock agrees with a verified one, or with a majority of all compared members.
   bool can_verify_local_clock() const;
@@ -67,6 +69,8 @@ class ClusterClock {
   std::map<NodeId, Duration> peer_offsets_;
   std::map<NodeId, bool> is_peer_verified_;  // At its last reading.
   std::optional<Duration> agreed_offset_;    // Of the last majority without a tie.
+  // Of the last majority that agreed with the verified local clock.
+  std::optional<Duration> accepted_offset_;
   ClockEstimate estimate_;
 };
 

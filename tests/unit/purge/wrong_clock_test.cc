@@ -376,6 +376,56 @@ TEST_F(MinorityClockTest, RunningPeerConfirmsARestartedNode) {
   }
 }
 
+class StaleClockReadingTest : public MinorityClockTest {
+ protected:
+  void SetUp() override {
+    cluster.start_all_nodes();
+    simulation.run_for(45s);
+  }
+  void step_clocks(std::initializer_list<size_t> nodes) {
+    for (const size_t node : nodes) cluster.get_machine(node).set_clock_skew(1h);
+    simulation.run_for(35s);
+  }
+  void kill_nodes(std::initializer_list<size_t> nodes) {
+    for (const size_t node : nodes) cluster.get_machine(node).kill_process();
+  }
+};
+
+TEST_F(StaleClockReadingTest, StoppedMajorityWithSteppedClocksOutvotesNoNode) {
+  step_clocks({2, 3, 4});
+  EXPECT_FALSE(check_clock(0));
+  kill_nodes({2, 3, 4});
+  simulation.run_for(35s);
+  for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
+}
+
+// Nodes 0 and 1 see the same relative steps as in the previous test.
+TEST_F(StaleClockReadingTest, KnownIssueUncorrectedClocksAreAcceptedAfterTheCorrectedOnesStop) {
+  step_clocks({0, 1, 2, 3, 4});
+  for (const size_t node : {2, 3, 4}) cluster.get_machine(node).set_clock_skew(0s);
+  simulation.run_for(35s);
+  EXPECT_FALSE(check_clock(0));
+  kill_nodes({2, 3, 4});
+  simulation.run_for(35s);
+  const bool is_accepted = check_clock(0).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+}
+
+TEST_F(StaleClockReadingTest, StoppedMinorityConfirmsNoLaterStep) {
+  step_clocks({3, 4});
+  kill_nodes({3, 4});
+  step_clocks({2});
+  for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
+  EXPECT_FALSE(check_clock(2));
+}
+
+TEST_F(StaleClockReadingTest, StoppedMajorityWithCorrectClocksOutvotesEarlierAndLaterSteps) {
+  step_clocks({0});
+  kill_nodes({2, 3, 4});
+  step_clocks({1});
+  for (const size_t node : {0, 1}) EXPECT_FALSE(check_clock(node));
+}
+
 TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {
   convergence::PurgeState old_state;
   old_state.raise_min_write_time(900);
