@@ -56,3 +56,7 @@ A queued request now gets `Overloaded` once its connection has had no admission 
 **Cost.** A connection that others starve gets an error where it used to wait. A request can take its timeout twice: once queued, and once executing.
 
 **Tests.** `StarvedRequestTest.*`. They replace the expected failure `NodeTest.ScanWaitsBehindSlowScansOfManyConnections`.
+
+**Regression.** An independent model that tested loads saw 104 of 1,000 compressed writes with `USING TIMEOUT 60s` get `Overloaded` after the default timeout, because their frames were not decoded.
+A compressed `EXECUTE` of up to 64 KiB is now decompressed into a temporary buffer to read its timeout. A larger one waits without a limit, as before: no admission covers that buffer.
+Tests: `StarvedCompressedWriteTest.*`.

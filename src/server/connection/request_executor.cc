@@ -26,6 +26,8 @@ constexpr size_t kUnknownResponseSize = 1_MiB;
 constexpr size_t kMinLargeResponseSize = OutputLimiter::kMinAccountedOutputBytes;
 // A longer QUERY is not compiled twice in order to be classified.
 constexpr size_t kMaxClassifiedQuerySize = 16_KiB;
+// Bounds the temporary copy of a compressed EXECUTE that has not been admitted.
+constexpr size_t kMaxInspectedBodySize = 64_KiB;
 // Bounds the output of a client without credentials.
 constexpr size_t kMaxUnsentHandshakeBytes = 4_KiB;
 // A read whose estimate was this many times too small may be executed again.
@@ -220,12 +222,20 @@ void RequestExecutor::reject_request(const QueuedRequest& request, const HeavyKe
 Duration RequestExecutor::find_timeout(const QueuedRequest& request) {
   // Drivers fail all executions of a statement that they could not prepare.
   if (request.header.opcode == Opcode::prepare) return Duration::max();
-  if (request.header.opcode == Opcode::execute && !is_compressed(request)) {
-    const Result<Bytes> message = get_message(request);
-    protocol::ExecuteRequest execute;
-    if (message && protocol::decode_request(*message, execute)) {
-      return services_.processor.find_timeout(execute);
+  if (request.header.opcode != Opcode::execute) return services_.processor.get_default_timeout();
+  Bytes body = request.body.view();
+  ByteBuffer decompressed_body;
+  if (is_compressed(request)) {
+    // The default could be shorter than its USING TIMEOUT.
+    if (!protocol::decompress_body(body, kMaxInspectedBodySize, decompressed_body)) {
+      return Duration::max();
     }
+    body = decompressed_body.view();
+  }
+  const Result<protocol::FrameBody> parts = protocol::split_frame_body(request.header, body);
+  protocol::ExecuteRequest execute;
+  if (parts && protocol::decode_request(parts->message, execute)) {
+    return services_.processor.find_timeout(execute);
   }
   return services_.processor.get_default_timeout();
 }

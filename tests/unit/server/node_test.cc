@@ -427,6 +427,58 @@ TEST_F(StarvedRequestTest, WriteEndsAtTheDefaultTimeoutBehindSlowWrites) {
   });
 }
 
+class StarvedCompressedWriteTest : public StarvedRequestTest {
+ protected:
+  // Returns the latency of a write with a timeout of 3 s, behind writes that take 8 s.
+  Duration measure_write_latency(size_t value_size);
+};
+
+Duration StarvedCompressedWriteTest::measure_write_latency(size_t value_size) {
+  Duration latency{};
+  machines_[1]->resume_process();
+  DiskOptions& disk = machines_[1]->get_disk().get_options();
+  disk.min_latency = disk.max_latency = 8s;
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection({.uses_lz4 = true});
+    protocol::append_request_frame(
+        socket.get_output(), 0,
+        protocol::PrepareRequest{"DELETE FROM ks.t USING TIMEOUT 3s WHERE k = blob_as_int(?)"});
+    const Frame prepared = (co_await read_frame(socket)).value();
+    CO_ASSERT_TRUE(prepared.header.opcode == Opcode::result);
+    ByteReader reader(Bytes(prepared.body).substr(sizeof(int32_t)));
+    protocol::ExecuteRequest request{protocol::read_string(reader)};
+    const std::string value(value_size, 'v');
+    request.parameters.values.emplace_back(Bytes(value));
+    ByteBuffer plain_frame;
+    protocol::append_request_frame(plain_frame, 0, request);
+    ByteBuffer frame;
+    frame.append(plain_frame.view().substr(0, protocol::kFrameHeaderSize));
+    protocol::compress_body(plain_frame.view().substr(protocol::kFrameHeaderSize), frame);
+    frame.data()[1] = protocol::kCompressedFlag;
+    store_big_endian(frame.data() + protocol::kFrameHeaderSize - sizeof(uint32_t),
+                     static_cast<uint32_t>(frame.size() - protocol::kFrameHeaderSize));
+    const std::vector<Socket> sockets = co_await send_on_new_connections(
+        2000, "DELETE FROM ks.t USING TIMEOUT 9s WHERE k = 0" + std::string(16000, ' '));
+    socket.get_output().append(frame.view());
+    const MonotonicTime start_time = get_monotonic_time();
+    EXPECT_TRUE(co_await read_frame(socket));
+    latency = get_monotonic_time() - start_time;
+  });
+  return latency;
+}
+
+TEST_F(StarvedCompressedWriteTest, EndsAtItsStatementTimeout) {
+  const Duration latency = measure_write_latency(32_KiB);
+  EXPECT_GE(latency, 3s);
+  EXPECT_LT(latency, 3090ms);
+}
+
+// Its decompression needs the memory for which it waits.
+TEST_F(StarvedCompressedWriteTest, KnownIssueLargeWriteWaitsBeyondItsTimeout) {
+  const Duration latency = measure_write_latency(65_KiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 3090ms), "latency");
+}
+
 TEST_F(StarvedRequestTest, ConnectionWaitsBehindItsOwnScansBeyondTheirTimeout) {
   constexpr int kScanCount = 1000;
   machines_[1]->resume_process();
