@@ -12,3 +12,6 @@ That misses a truncation only if all of these rows were written again since. A `
 **Cost.** Up to 512 reads for each resumption.
 
 **Test.** `test_copy_starts_again_after_a_truncate_of_the_target`.
+
+**Later.** An independent model that tested restores found that rows without values were never sampled, so a table with only key columns still resumed.
+They now count as the newest rows of their page. Test: `test_resumption_notices_a_truncate_of_a_table_with_only_key_columns`.

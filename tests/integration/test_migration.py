@@ -67,6 +67,24 @@ def test_copy_starts_again_after_a_truncate_of_the_target(session: Session, tmp_
     assert select_rows(session, "SELECT * FROM new") == select_rows(session, "SELECT * FROM old")
 
 
+def test_resumption_notices_a_truncate_of_a_table_with_only_key_columns(
+    session: Session, tmp_path: Path
+) -> None:
+    for table in ("old", "new"):
+        session.execute(f"CREATE TABLE {table} (p int PRIMARY KEY)")
+    for p in range(20):
+        session.execute(f"INSERT INTO old (p) VALUES ({p})")
+    assert run_migrate(session, "copy", tmp_path, "--key-only-ttl=0").returncode == 0
+    # The second difference stops the comparison near the end of the ring.
+    for (p,) in select_rows(session, "SELECT p FROM old")[-2:]:
+        session.execute(f"DELETE FROM new WHERE p = {p}")
+    options = ("--scans=1", "--max-differences=1")
+    assert "resumes from" in run_migrate(session, "compare", tmp_path, *options).stderr
+    assert "Resuming" in run_migrate(session, "compare", tmp_path, *options).stderr
+    session.execute("TRUNCATE new")
+    assert "Starting again" in run_migrate(session, "compare", tmp_path, *options).stderr
+
+
 def test_compare_ignores_the_checkpoint_of_a_finished_run(session: Session, tmp_path: Path) -> None:
     create_tables(session, "v int")
     for p in range(2):

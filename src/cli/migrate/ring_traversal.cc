@@ -70,12 +70,13 @@ Task<Result<>> RingTraversal::load_checkpoint() {
 Task<Result<bool>> RingTraversal::check_oldest_row_is_in_target(ScanCursor cursor) {
   CO_ASSIGN_OR_RETURN(std::vector<Row> rows, co_await source_.read_page(cursor));
   std::erase_if(rows, [](const Row& row) {
-    return std::ranges::all_of(row.values, [](const TimedValue& value) {
+    return !row.values.empty() && std::ranges::all_of(row.values, [](const TimedValue& value) {
       return value.ttl != 0 && value.ttl < kMinSampleTtlSeconds;
     });
   });
   if (rows.empty()) co_return true;
-  const Row& oldest = *std::ranges::min_element(rows, {}, [](const Row& row) {
+  const Row& oldest = *std::ranges::min_element(rows, {}, [](const Row& row) -> int64_t {
+    if (row.values.empty()) return INT64_MAX;  // CQL does not show the timestamp of a row marker.
     return std::ranges::max_element(row.values, {}, &TimedValue::timestamp)->timestamp;
   });
   CO_ASSIGN_OR_RETURN(const std::optional<Row> copy, co_await target_.read_row(oldest.key));
