@@ -25,3 +25,5 @@ The manifest has format version 4, and `dropped_tables` version 3. A pending sna
 ## Tests
 
 `RestoreTest.NodeThatLostItsTombstonesRevivesNoRowOfADroppedTable` and `FiveReplicaRestoreTest.RollbackThatIsNoticedLateRevivesNoRowOfADroppedTable`.
+
+The wait caused [another bug](bug-unwritten-automatic-snapshot.md), so the files are now written before it.

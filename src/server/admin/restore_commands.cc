@@ -3,6 +3,7 @@
 
 #include "cluster/cluster_service.h"
 #include "server/admin/backup_arguments.h"
+#include "server/backup/dropped_tables.h"
 #include "server/backup/restore.h"
 #include "server/backup/restore_coverage.h"
 #include "server/node.h"
@@ -122,6 +123,11 @@ std::string format_coverage(const Json& result) {
 }
 
 Task<Result<Json>> execute_restore(AdminCall& call) {
+  if (call.node.get_dropped_tables().is_snapshot_unverified(call.arguments.at("name"))) {
+    co_return make_error(ErrorCode::not_ready,
+                         "snapshot {} is pending; the admin command status names what it waits for",
+                         call.arguments.at("name"));
+  }
   RestoreRequest request{call.arguments.at("name"),
                          get_table_selection(call),
                          find_argument(call, "into"),

@@ -115,6 +115,13 @@ std::optional<NodeId> DroppedTableService::find_awaited_witness() const {
   return awaited_witnesses_.begin()->second;
 }
 
+bool DroppedTableService::is_snapshot_unverified(std::string_view name) const {
+  return std::ranges::any_of(state_.tables, [&](const DroppedTable& table) {
+    return table.schema && table.snapshot_name == name &&
+           !verified_table_ids_.contains(table.table_id);
+  });
+}
+
 Task<Result<>> DroppedTableService::start_service() {
   Result<State> state = co_await load_record_file<State>(kStateFormat, get_state_path());
   if (state) {
@@ -221,7 +228,9 @@ Task<> DroppedTableService::run_snapshot_loop() {
       if (get_expiry_time(table) <= node_.get_services().purge->get_clock().get_seconds()) {
         result = co_await delete_expired_snapshot(table);
       } else if (table.schema && co_await consult_witnesses(table)) {
-        result = co_await write_pending_snapshot(table.table_id);
+        result = co_await write_pending_snapshot(table.table_id, true);
+      } else if (table.schema) {
+        result = co_await write_unverified_snapshot(table);
       }
       if (!result) {
         log_warning("snapshot {}, will retry: {}", table.snapshot_name, result.error().message);
@@ -233,6 +242,7 @@ Task<> DroppedTableService::run_snapshot_loop() {
     };
     std::erase_if(verified_table_ids_, is_finished);
     std::erase_if(awaited_witnesses_, [&](const auto& entry) { return is_finished(entry.first); });
+    std::erase_if(next_write_times_, [&](const auto& entry) { return is_finished(entry.first); });
     Duration delay = awaited_witnesses_.empty() ? kSnapshotRetryDelay : kWitnessRetryDelay;
     for (const DroppedTable& table : state_.tables) {
       const WallSeconds remaining_seconds = get_expiry_time(table) - get_wall_seconds();
@@ -275,7 +285,19 @@ Task<bool> DroppedTableService::consult_witnesses(const DroppedTable& table) {
   co_return true;
 }
 
-Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id) {
+Task<Result<>> DroppedTableService::write_unverified_snapshot(const DroppedTable& table) {
+  // Until the live tables are verified, an intact snapshot would be written as damaged.
+  if (get_monotonic_time() < next_write_times_[table.table_id] ||
+      (table.intact_placement_epoch && !node_.get_services().recovery->get_status().is_verified)) {
+    co_return Result<>();
+  }
+  const Result<> result = co_await write_pending_snapshot(table.table_id, false);
+  next_write_times_[table.table_id] =
+      result ? MonotonicTime::max() : get_monotonic_time() + kSnapshotRetryDelay;
+  co_return result;
+}
+
+Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id, bool is_verified) {
   // Entries are removed only under this mutex.
   const Semaphore::Permit permit = co_await node_.get_snapshot_mutex().acquire();
   const auto find_table = [&] {
@@ -284,6 +306,7 @@ Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id) {
   if (find_table() == state_.tables.end()) co_return Result<>();
   const DroppedTable table = *find_table();
   CO_RETURN_IF_ERROR(co_await create_dropped_table_snapshot(node_, table));
+  if (!is_verified) co_return Result<>();
   log_info("wrote snapshot {}, which is kept for dropped_table_retention_s={}", table.snapshot_name,
            node_.get_configuration().dropped_table_retention_s.count());
   find_table()->schema.reset();

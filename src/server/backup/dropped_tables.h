@@ -20,7 +20,7 @@ struct DroppedTable {
   TableId table_id = 0;
   std::string snapshot_name;
   WallSeconds drop_time = 0;  // When this node learned of it.
-  // Has only this table. Present until the snapshot is written; the stores keep the data meanwhile.
+  // Has only this table. Present while the snapshot is pending; the stores keep the data meanwhile.
   std::shared_ptr<const Schema> schema;
   // The result of find_intact_placement_epoch() at the drop. A later loss of data resets it.
   std::optional<uint64_t> intact_placement_epoch;
@@ -47,6 +47,8 @@ class DroppedTableService {
   size_t count_pending_snapshots() const;
   // A node that a pending snapshot waits for, because only it may know of a rollback of this disk.
   std::optional<NodeId> find_awaited_witness() const;
+  // Whether the snapshot `name` may still have to record a rollback of this disk.
+  bool is_snapshot_unverified(std::string_view name) const;
   // The losses of data that recovery has recorded since the service started.
   uint64_t get_loss_count() const { return loss_count_; }
   WallSeconds get_expiry_time(const DroppedTable& table) const;
@@ -71,7 +73,11 @@ class DroppedTableService {
   Task<> run_snapshot_loop();
   // Returns true once a rollback of this disk from before the drop of `table` would be known.
   Task<bool> consult_witnesses(const DroppedTable& table);
-  Task<Result<>> write_pending_snapshot(TableId table_id);
+  // Writes a snapshot that stays pending, so that neither its expiry nor a change of the ring
+  // depends on the awaited witness.
+  Task<Result<>> write_unverified_snapshot(const DroppedTable& table);
+  // Unless `is_verified` is set, the snapshot stays pending.
+  Task<Result<>> write_pending_snapshot(TableId table_id, bool is_verified);
   Task<Result<>> delete_expired_snapshot(const DroppedTable& table);
   std::string get_state_path() const;
 
@@ -81,6 +87,8 @@ class DroppedTableService {
   // The pending tables that were dropped after this process had its disk verified.
   std::set<TableId> verified_table_ids_;
   std::map<TableId, NodeId> awaited_witnesses_;
+  // The earliest next attempt of write_unverified_snapshot(). The maximum after a success.
+  std::map<TableId, MonotonicTime> next_write_times_;
   // Present until `state_` is loaded.
   std::optional<std::vector<convergence::Loss>> startup_losses_;
   Event has_unpublished_change_;

@@ -26,6 +26,8 @@ constexpr size_t kRowPartBytes = 64_MiB;
 // background.
 constexpr Duration kQuarantinePollInterval = 50ms;
 constexpr Duration kQuarantineTimeout = 30s;
+constexpr Duration kPendingSnapshotPollInterval = 100ms;
+constexpr Duration kPendingSnapshotTimeout = 10s;
 // An automatic snapshot waits until the disk has this multiple of its table's size available.
 constexpr uint64_t kRequiredSpaceFactor = 3;
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
@@ -384,6 +386,29 @@ bool is_automatic_snapshot(const SnapshotManifest& manifest, const DroppedTable&
          origin->is_automatic();
 }
 
+// Adds the lost spans of `table` that were noticed after its snapshot was written. A range that the
+// node has gained since is also recorded as lost, but is not in the snapshot.
+Task<Result<>> record_later_losses(Node& node, const DroppedTable& table) {
+  CO_ASSIGN_OR_RETURN(
+      Snapshot snapshot,
+      co_await load_snapshot(node.get_configuration().data_directory, table.snapshot_name));
+  if (!snapshot.manifest.origin) co_return Result<>();
+  SnapshotOrigin& origin = *snapshot.manifest.origin;
+  const size_t recorded_count = origin.lost_spans.size();
+  for (const auto& [keyspace, placement] : origin.placements) {
+    for (const storage::TokenSpan span : table.lost_spans) {
+      if (std::ranges::count(origin.lost_spans, span) == 0 &&
+          std::ranges::any_of(placement.ranges,
+                              [&](const auto& range) { return range.span.overlaps_span(span); })) {
+        origin.lost_spans.push_back(span);
+      }
+    }
+  }
+  if (origin.lost_spans.size() == recorded_count) co_return Result<>();
+  origin.is_intact = false;
+  co_return co_await write_snapshot_manifest(snapshot);
+}
+
 }  // namespace
 
 Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest request) {
@@ -462,7 +487,7 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
   // After a crash, the stores may have discarded the data of a complete snapshot.
   CO_ASSIGN_OR_RETURN(const bool is_data_retained, co_await rename_foreign_snapshot(node, table));
   CO_ASSIGN_OR_RETURN(const bool is_complete, co_await check_snapshot_is_complete(directory));
-  if (is_complete) co_return Result<>();
+  if (is_complete) co_return co_await record_later_losses(node, table);
   CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
   CoreServices& services = node.get_services();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
@@ -496,6 +521,18 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
 }
 
 Task<Result<>> merge_linked_snapshots(Node& node) {
+  // The stores keep the files of a pending snapshot, and do not know its dropped columns.
+  const MonotonicTime deadline = get_monotonic_time() + kPendingSnapshotTimeout;
+  while (const size_t pending_count = node.get_dropped_tables().count_pending_snapshots()) {
+    if (get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::not_ready,
+                           "{} snapshots of dropped tables are pending, and may still hold deleted "
+                           "values; repeat the command once list-snapshots shows none, or remove "
+                           "them with delete-snapshot",
+                           pending_count);
+    }
+    co_await sleep_for(kPendingSnapshotPollInterval);
+  }
   const Semaphore::Permit permit = co_await node.get_snapshot_mutex().acquire();
   CO_ASSIGN_OR_RETURN(const std::vector<Snapshot> snapshots,
                       co_await load_all_snapshots(node.get_configuration().data_directory));

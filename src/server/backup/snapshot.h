@@ -38,14 +38,15 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
 // this node's. The caller holds the node's snapshot mutex. Errors: those of the filesystem.
 Task<Result<bool>> rename_foreign_snapshot(Node& node, const DroppedTable& table);
 
-// Links the files that the stores still have of `table`, or else copies its rows, unless the
-// snapshot is complete already. The caller holds the node's snapshot mutex.
-// Errors: disk_full: the copy would leave little space. Those of storage.
+// Links the files that the stores still have of `table`, or else copies its rows. A snapshot
+// that is complete already only gets the further lost spans. The caller holds the node's snapshot
+// mutex. Errors: disk_full: the copy would leave little space. Those of storage.
 Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table);
 
 // Linked SSTables also hold what was deleted before their snapshot. This replaces them by data
 // files with the merged rows, in each snapshot. A crash loses no snapshot.
-// Errors: disk_full: a copy would leave little space. Those of storage.
+// Errors: disk_full: a copy would leave little space. not_ready: a snapshot stays pending. Those of
+// storage.
 Task<Result<>> merge_linked_snapshots(Node& node);
 
 }  // namespace widecore::server

@@ -384,6 +384,7 @@ TEST_F(FiveReplicaRestoreTest, RollbackThatIsNoticedLateRevivesNoRowOfADroppedTa
   simulation_.run_for(30s);
   const Json snapshots = run_command(2, "list-snapshots").value();
   EXPECT_EQ(snapshots.at("dropped-ks-t-1").at("state"), "pending");
+  EXPECT_TRUE(disk.read_file("/data/snapshots/dropped-ks-t-1/manifest"));
   EXPECT_THAT(run_command(2, "status").value().dump(), HasSubstr("has checked its disk"));
   cluster_.start_all_nodes();
   simulation_.run_for(30s);
@@ -393,6 +394,43 @@ TEST_F(FiveReplicaRestoreTest, RollbackThatIsNoticedLateRevivesNoRowOfADroppedTa
     ASSERT_OK(run_command(index, "restore", {{"name", "dropped-ks-t-1"}}));
   }
   EXPECT_EQ(select_rows("SELECT k FROM ks.t").size(), 99U);
+}
+
+// Node 3 misses the drop of ks.t, and returns after node 4 has stopped.
+class DeadWitnessRestoreTest : public BackupFixture {
+ protected:
+  DeadWitnessRestoreTest() : BackupFixture(5, 3) {}
+
+  void SetUp() override {
+    BackupFixture::SetUp();
+    create_table(100);
+    cluster_.get_machine(3).cut_power();
+    simulation_.run_for(10s);
+    execute_queries({"DROP TABLE ks.t"});
+    simulation_.run_for(5s);
+    cluster_.get_machine(4).cut_power();
+    cluster_.start_node(3);
+    simulation_.run_for(30s);
+  }
+};
+
+TEST_F(DeadWitnessRestoreTest, SnapshotIsWrittenButNotRestoredWhileItIsPending) {
+  EXPECT_TRUE(
+      cluster_.get_machine(3).get_disk().read_file("/data/snapshots/dropped-ks-t-1/manifest"));
+  EXPECT_THAT(get_command_error(3, "restore", {{"name", "dropped-ks-t-1"}}),
+              HasSubstr("is pending"));
+}
+
+TEST_F(DeadWitnessRestoreTest, RemovalOfTheWitnessLeavesTheSnapshotIntact) {
+  ASSERT_OK(run_command(0, "remove-node",
+                        {{"node", format_ip_address(cluster_.get_machine(4).get_address())}}));
+  simulation_.run_for(30s);
+  create_table(0);
+  for (const size_t index : {0, 1, 2, 3}) {
+    ASSERT_OK(run_command(index, "restore", {{"name", "dropped-ks-t-1"}}));
+  }
+  EXPECT_THAT(select_rows("SELECT k FROM ks.t"), SizeIs(100));
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr("every QUORUM write"));
 }
 
 TEST_F(RestoreTest, IntactCopyInAnotherTableDoesNotCompleteADamagedRestore) {

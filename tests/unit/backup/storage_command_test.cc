@@ -87,6 +87,27 @@ TEST_F(StorageCommandTest, ErasureMergesTheSnapshotOfALaterTruncate) {
   EXPECT_EQ(select_rows("SELECT JSON k, c FROM ks.t"), expected_rows);
 }
 
+TEST_F(StorageCommandTest, ErasureFailsBesideAPendingSnapshot) {
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, kept int, v text) WITH compression = {}",
+                   "INSERT INTO ks.t (k, kept, v) VALUES (0, 0, 'secret')"});
+  run_on_all_nodes("flush");
+  execute_queries({"ALTER TABLE ks.t DROP v"});
+  simulation_.run_for(30s);
+  run_on_all_nodes("flush");
+  cluster_.get_machine(2).cut_power();
+  simulation_.run_for(10s);
+  ASSERT_OK(send_query("DROP KEYSPACE ks"));
+  simulation_.run_for(5s);
+  cluster_.get_machine(1).cut_power();
+  cluster_.start_node(2);
+  simulation_.run_for(30s);
+  EXPECT_THAT(get_command_error(2, "erase-deleted-data"), testing::HasSubstr("are pending"));
+  start_node(1);
+  simulation_.run_for(10s);
+  ASSERT_OK(run_command(2, "erase-deleted-data"));
+  EXPECT_FALSE(has_secret(2));
+}
+
 TEST_F(StorageCommandTest, ErasureFailsBesideAReplicaThatIsDown) {
   create_table(1);
   simulation_.run_for(5s);
