@@ -37,9 +37,21 @@ std::vector<InheritedObservation> WitnessHandover::list_inherited_observations(N
 
 void WitnessHandover::record_initial_neighbors(const std::set<NodeId>& neighbors) {
   const std::shared_ptr<RunState> run = get_run_state();
-  if (!run->initial_neighbors && context_.is_disk_verified() && !context_.first_unknown_table_id) {
-    run->initial_neighbors = neighbors;
+  if (run->initial_neighbors || !context_.is_disk_verified() || context_.first_unknown_table_id) {
+    return;
   }
+  if (run->pause_count == 0) {
+    run->initial_neighbors = neighbors;
+  } else if (!std::exchange(run->is_catching_up, true)) {
+    spawn(record_neighbors_after_catch_up(run));
+  }
+}
+
+Task<> WitnessHandover::record_neighbors_after_catch_up(std::shared_ptr<RunState> run) {
+  if (co_await context_.get_cluster().catch_up_with_log()) {
+    run->initial_neighbors = list_replica_neighbors(*context_.get_metadata());
+  }
+  run->is_catching_up = false;
 }
 
 bool WitnessHandover::is_new_neighbor(NodeId peer) {

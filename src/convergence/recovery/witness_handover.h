@@ -23,7 +23,9 @@ class WitnessHandover {
   WaitGroup& request_handovers(const std::set<NodeId>& neighbors, const std::set<NodeId>& sources);
   void record_observation(NodeId peer, const DiskPosition& position);
   std::vector<InheritedObservation> list_inherited_observations(NodeId peer);
-  // The first call of each ObservationRun in which the disk is verified records `neighbors`.
+  // The first call of each ObservationRun in which the disk is verified records `neighbors`. After
+  // a pause or isolation they may be outdated, so it records those of the metadata log instead, and
+  // the next call retries if the log has no quorum.
   void record_initial_neighbors(const std::set<NodeId>& neighbors);
   // Whether this run began before the node shared a range with `peer`, and so needs no handover.
   bool is_new_neighbor(NodeId peer);
@@ -32,6 +34,7 @@ class WitnessHandover {
   struct RunState {
     uint64_t pause_count = 0;
     std::optional<std::set<NodeId>> initial_neighbors;
+    bool is_catching_up = false;  // While record_neighbors_after_catch_up() runs.
     std::set<NodeId> observed_peers;
     std::map<NodeId, std::set<NodeId>> requested_peers_by_source;
     std::map<NodeId, std::vector<InheritedObservation>> observations_by_peer;
@@ -39,6 +42,7 @@ class WitnessHandover {
 
   // A pause of the process replaces the state.
   std::shared_ptr<RunState> get_run_state();
+  Task<> record_neighbors_after_catch_up(std::shared_ptr<RunState> run);
   Task<> request_handover(NodeId source, std::vector<NodeId> peers);
   Task<Result<HandoverRequest::Response>> handle_handover(HandoverRequest request);
 

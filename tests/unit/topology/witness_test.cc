@@ -159,6 +159,45 @@ TEST_F(FourNodeWitnessTest, WitnessThatWasCutOffFromAllAtTheTimeOfTheCopyVerifie
   EXPECT_TRUE(read_from_store(kRestarted, std::to_string(key)) == make_partition(key, 2));
 }
 
+// For both running nodes, this equals the run of KnownIssueRestartOfTheOnlyReachablePeerWaits.
+TEST_F(FourNodeWitnessTest, WitnessThatLostItsOnlyReachablePeerVerifiesNoDisk) {
+  int key = 0;
+  while (is_replica(3, std::to_string(key))) ++key;
+  for (const size_t index : {kHolder, size_t{3}}) simulation_.isolate_machine(*machines_[index]);
+  simulation_.run_for(10s);
+  const auto snapshot = copy_disk();
+  simulation_.heal_network();
+  simulation_.isolate_machine(*machines_[kThird]);
+  simulation_.run_for(10s);
+  ASSERT_OK(write_partition(kHolder, key, make_partition(key, 2)));
+  simulation_.reset_connections(*machines_[kHolder], *machines_[kThird]);
+  for (const size_t index : {kHolder, size_t{3}}) machines_[index]->cut_power();
+  restart_from_copy(snapshot);
+  simulation_.heal_network();
+  simulation_.run_for(20s);
+  EXPECT_FALSE(read_partition(kThird, key, ConsistencyLevel::quorum));
+}
+
+// The third node has no peer during the restart, so it is no longer a continuous witness.
+TEST_F(FourNodeWitnessTest, KnownIssueRestartOfTheOnlyReachablePeerWaits) {
+  int key = 0;
+  while (is_replica(3, std::to_string(key))) ++key;
+  for (const size_t index : {kHolder, size_t{3}}) machines_[index]->cut_power();
+  simulation_.run_for(10s);
+  const auto can_read = [&] {
+    return read_partition(kThird, key, ConsistencyLevel::quorum).has_value();
+  };
+  ASSERT_TRUE(can_read());
+  stop_node(kRestarted);
+  simulation_.run_for(6s);
+  start_node(kRestarted);
+  simulation_.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read()), "can_read");
+  EXPECT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.1:7000 is down"));
+  accept_data_loss(kRestarted);
+  EXPECT_TRUE(can_read());
+}
+
 // Indirect probes keep the third node up.
 TEST_F(WitnessTest, WitnessBehindALinkThatBrokeBeforeTheCopyVerifiesNoDisk) {
   simulation_.partition_machines(*machines_[kRestarted], *machines_[kThird]);
@@ -567,6 +606,21 @@ TEST_F(NewWitnessTest, WitnessThatHasRunSinceItFirstSharedARangeVerifiesTheDisk)
   wait_for_recovery(kRestarted);
 }
 
+TEST_F(NewWitnessTest, WitnessThatPausedBeforeItFirstSharedARangeVerifiesTheDisk) {
+  replication_.replication_factor = 1;
+  start_cluster({1, 1, 1});
+  stop_node(kRestarted);
+  machines_[kThird]->pause_process();
+  simulation_.run_for(6s);
+  machines_[kThird]->resume_process();
+  simulation_.run_for(10s);
+  ASSERT_OK(change_schema(CreateKeyspace{"other", {.replication_factor = 3}}));
+  create_table("other");
+  machines_[kHolder]->cut_power();
+  start_node(kRestarted);
+  wait_for_recovery(kRestarted);
+}
+
 TEST_F(NewWitnessTest, DiskFromBeforeTheFirstTableLeavesLaterTablesUnverified) {
   start_cluster({1, 1, 1});
   ASSERT_OK(change_schema(DropTable{{"ks", "rows"}}));
@@ -597,6 +651,44 @@ TEST_F(NewWitnessTest, DiskFromBeforeTheFirstTableLeavesLaterTablesUnverified) {
     ASSERT_OK(partition);
     EXPECT_TRUE(*partition == make_partition(0, 1));
   }
+}
+
+// The third node is absent while the first table is created. The two nodes of "west" have no
+// replicas, and keep the metadata quorum.
+class AbsentNewWitnessTest : public WitnessTest {
+ protected:
+  void SetUp() override {
+    start_datacenters(3, 2, {ReplicationStrategy::network_topology, 0, {{"east", 3}}});
+    ASSERT_OK(change_schema(DropTable{{"ks", "rows"}}));
+    simulation_.run_for(1min);
+    for (const size_t index : {kHolder, kRestarted, kThird}) {
+      ASSERT_TRUE(convergence::list_replica_neighbors(*get_metadata(index)).empty());
+    }
+  }
+
+  void expect_no_verification(bool is_paused) {
+    const auto snapshot = copy_disk();
+    simulation_.isolate_machine(*machines_[kThird]);
+    if (is_paused) machines_[kThird]->pause_process();
+    simulation_.run_for(10s);
+    create_table();
+    ASSERT_OK(write_version(kHolder, 2));
+    simulation_.run_for(3s);
+    simulation_.reset_connections(*machines_[kHolder], *machines_[kThird]);
+    for (const size_t index : {kHolder, kRestarted}) machines_[index]->cut_power();
+    if (is_paused) machines_[kThird]->resume_process();
+    simulation_.run_for(2s);
+    simulation_.heal_network();
+    simulation_.run_for(10s);
+    restart_from_copy(snapshot);
+    expect_wait_for_holder();
+  }
+};
+
+TEST_F(AbsentNewWitnessTest, WitnessThatWasPausedVerifiesNoDisk) { expect_no_verification(true); }
+
+TEST_F(AbsentNewWitnessTest, WitnessThatWasIsolatedVerifiesNoDisk) {
+  expect_no_verification(false);
 }
 
 // A witness is up, but exchanges no data until the metadata log has committed a change.
