@@ -42,6 +42,17 @@ does. The same holds for a write that node 3 missed after its last observation, 
 That argument needs the two runs to be equal for node 3. With four or more members, a node that is cut off from all of them also loses peers that run A does not
 explain. Such an isolation now counts as a pause. The cost: if every other member fails at once and one stays down, its ranges wait for it.
 
+An independent model that tested under load found that the failures need not be simultaneous: with the other datacenter down, a restart of one node of two
+leaves its peer W without any peer, so the node N waits. Ignoring peers that had been down before is not safe. In run C, the others stay down, and N
+restarts. In run D, they were only cut off: W loses N, N reaches them and acknowledges a write, they die, and N returns with its earlier disk. That disk and
+all that W has received are equal. An announced stop does not tell them apart either, since N can start in between, and acknowledges writes while unverified.
+So the wait stays. `FourNodeWitnessTest.KnownIssueRestartOfTheOnlyReachablePeerWaits` is run C, and `WitnessThatLostItsOnlyReachablePeerVerifiesNoDisk`
+is run D, whose read succeeds without the isolation rule.
+
+The same model showed that a witness which was paused or isolated while the first shared table was created still verified a disk from before it. Its new run had
+recorded its initial neighbors from outdated metadata, so the node looked like a new neighbor. After a pause or isolation, a witness now records them only once it
+has caught up with the metadata log. Until then it has no new neighbors. Tests: `AbsentNewWitnessTest.*`.
+
 A node that restarts alone cannot serve even at `ONE` for the same reason: its intact disk equals one from before a purge round, whose deleted rows
 would return. It now names what it waits for, and obeys `accept-data-loss`.
 
