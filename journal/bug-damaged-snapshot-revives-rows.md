@@ -18,6 +18,9 @@ They stay in the snapshot, because they may hold the last copy of a write: `--in
 The verification at a start covers only existing tables, so a node could write the snapshot before it learned of its rollback. Unless the drop followed the verification,
 the snapshot now stays pending until each other replica of the keyspace has observed the disk.
 
+An independent model that tested restores found that a node without any range of a keyspace counted as unreplicated, so its leftover rows were restored.
+The replication factor of the snapshot's schema now decides (`FormerReplicaOriginTest`). With a factor of 1 such rows may be the only copy, and are still restored.
+
 ## Cost
 
 The manifest has format version 4, and `dropped_tables` version 3. A pending snapshot of a restarted node waits for a replica that is down, as a restore does.

@@ -11,6 +11,11 @@ once an intact copy of it was restored into another table.
 
 **Rejected.** A copy on every node, whose size grows with the square of the cluster's. The loss of all five holders still loses a receipt.
 
-**Cost.** `check-restore` fails while any node is down.
+**Failed attempt.** At first the copies also counted as restored. An independent model that tested restores then lost the only replica of restored ranges, and the table stayed `complete`.
+A copy now counts only towards the outdated snapshots.
 
-**Tests.** `PurgeBetweenSnapshotsTest.OutdatedSnapshotCountsAfterTheLossOfItsNode`; `RestoreTest.ReceiptsSurviveTheLossOfADisk` and `IntactCopyInAnotherTableDoesNotCompleteADamagedRestore`.
+**Open.** An accepted data loss invalidates no receipt, so the table stays `complete` if another node restored the lost ranges. Receipts would have to record the losses that preceded them, which needs a new format.
+
+**Cost.** `check-restore` fails while any node is down. The restores of a node that has lost its disk or left count as missing.
+
+**Tests.** `PurgeBetweenSnapshotsTest.OutdatedSnapshotCountsAfterTheLossOfItsNode`; `RestoreTest.IntactCopyInAnotherTableDoesNotCompleteADamagedRestore`; `RestoreReceiptTest.*`.

@@ -28,6 +28,14 @@ that raise, a time before the first write: its previous fence, or the table's cr
 
 Memtables do not know their oldest tombstone, so any write counts. Purges by an earlier release are not recorded, and stay undetected for `gc_grace_seconds` after the upgrade, or for ever in an empty table.
 
+## Holds
+
+An independent model that tested restores found that a hold, which sets the horizon to 0, hid earlier purges from that record. Conversely, the second snapshot of a backup was refused
+although the hold of the first had stopped all purging. Once all nodes are upgraded, a replica records the table's horizon when a hold starts, and only that horizon counts while the hold lasts.
+
+**Open.** A snapshot that is taken beside a down replica before the first purge round has no bound on the age of the deletions that it lacks, so its own table refuses it after that round.
+The table's creation would be a bound, but it is not stored. The time of the first write is none for a table from an earlier release.
+
 ## Cost
 
 One more request to each replica. `purge_state` has version 3. A restore into the snapshot's own table, or another that clients have written, is refused after `gc_grace_seconds`, also if nothing was deleted.
@@ -36,3 +44,4 @@ One more request to each replica. `purge_state` has version 3. A restore into th
 
 `PurgeBetweenSnapshotsTest.RestoreIntoTheLiveTableReturnsNoPurgedRow`, `PurgeUnderATemporaryGraceIsRemembered`, `RestoreAfterTheEndOfTheHoldReturnsNoPurgedRow` and `BackupUnderTheSnapshotOfALaterTruncateIsNotComplete`.
 `FirstRestoreIntoAnotherTableReturnsNoPurgedRow` and `OldSnapshotIsRestoredIntoATableWithOnlyRecentWrites` cover the first restore. Three tests that merge into a live table after a purge round now pass the flag.
+`HoldDoesNotHideAPurgeUnderATemporaryGrace` and `RestoreIntoTheLiveTableContinuesUnderItsHold` cover holds. Expected failure: `KnownIssueSnapshotBeforeTheFirstPurgeRoundIsRefused`.

@@ -39,6 +39,28 @@ PurgeState collect_former_horizons(const PurgeState& state, const Schema& old_sc
   return horizons;
 }
 
+// A hold sets the purge horizon of its table to 0, so `addition` gets what was purged before it.
+void collect_horizons_before_holds(const PurgeState& state, const Schema& schema,
+                                   std::span<const TableId> table_ids, PurgeState& addition) {
+  // A replica of an earlier release would record nothing for its ranges.
+  if (schema.feature_level < 4) return;
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      const TableId id = table->table_id;
+      if (std::ranges::count(table_ids, id) == 0) continue;
+      const WallSeconds horizon = state.get_max_purge_horizon(id, table->options.gc_grace_seconds);
+      if (!state.has_hold_time(id)) {
+        // 0 would mean that the horizon is not recorded.
+        addition.raise_former_horizon(id, std::max<WallSeconds>(horizon, 1));
+      } else if (horizon != 0) {
+        // The previous hold has ended, and no first write was tracked under it.
+        addition.raise_former_horizon(id, horizon);
+        addition.lower_first_write_time(id, 0);
+      }
+    }
+  }
+}
+
 std::vector<storage::Store*> list_stores(const std::vector<PurgeCore>& cores) {
   std::vector<storage::Store*> stores(cores.size());
   std::ranges::transform(cores, stores.begin(), &PurgeCore::store);
@@ -427,7 +449,14 @@ Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(PurgeStateR
   batch_replay_count_ += request.announces_batch_replay;
   // The merge also waits for the raises that were accepted before an announcement.
   if (!request.held_table_ids.empty() || request.announces_batch_replay) {
+    const bool records_horizons = !request.held_table_ids.empty() && get_metadata();
+    // A raise that is being saved takes effect before the hold.
+    if (records_horizons) std::ignore = co_await state_mutex_.acquire();
     PurgeState addition(get_state().get_reset());
+    if (records_horizons) {
+      collect_horizons_before_holds(get_state(), get_metadata()->get_schema(),
+                                    request.held_table_ids, addition);
+    }
     for (const TableId id : request.held_table_ids)
       addition.raise_hold_time(id, clock_.get_median_seconds());
     CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));

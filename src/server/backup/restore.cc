@@ -35,6 +35,7 @@ struct RestoreTarget {
   PartitionConverter converter;
   const SnapshotOrigin* origin = nullptr;  // Null for format version 1.
   bool includes_damaged_spans = false;
+  uint32_t source_replication_factor = 0;
 };
 using RestoreTargets = std::map<TableId, RestoreTarget>;  // By the snapshot's table id.
 
@@ -97,9 +98,13 @@ Result<RestoreTargets> match_tables(const SnapshotManifest& manifest,
       summary.skipped_columns.push_back(fmt::format("{}.{}", format_table_name(*target), column));
     }
     summary.targets.push_back(target);
-    targets[source->table_id] = {target, source, std::move(converter),
-                                 manifest.origin ? &*manifest.origin : nullptr,
-                                 request.includes_damaged_spans};
+    targets[source->table_id] = {
+        target,
+        source,
+        std::move(converter),
+        manifest.origin ? &*manifest.origin : nullptr,
+        request.includes_damaged_spans,
+        manifest.schema.keyspaces.at(source->keyspace)->replication.get_total_factor()};
   }
   if (!summary.skipped_tables.empty() &&
       (targets.empty() || request.selection.tables || !is_same_cluster)) {
@@ -313,7 +318,8 @@ class FileRestorer {
         continue;
       }
       if (target.origin && !target.includes_damaged_spans &&
-          target.origin->is_damaged_token(target.source->keyspace, key.token)) {
+          target.origin->is_damaged_token(target.source->keyspace, key.token,
+                                          target.source_replication_factor)) {
         omissions_.has_damaged_spans = true;
         continue;
       }

@@ -104,6 +104,8 @@ Task<Result<>> RestoreLedger::record_receipt(RestoreReceipt receipt) {
   CoreServices& services = node_.get_services();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
   const size_t node_count = metadata->get_nodes().size();
+  // A copy may outlive the restored rows, so it must not count towards their coverage.
+  for (RestoredTable& table : receipt.tables) table.is_finished = false;
   const ReceiptCopy copy{std::move(receipt)};
   std::vector<Task<Result<std::monostate>>> calls;
   for (size_t distance = 1; distance < node_count && calls.size() < kPeerCopyCount; ++distance) {

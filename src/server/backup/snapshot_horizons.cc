@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
@@ -99,6 +100,7 @@ void record_former_horizons(Node& node, const Schema& schema, SnapshotOrigin& or
     if (former_horizon == 0) continue;
     WallSeconds& grace = origin.gc_grace_seconds.at(table->table_id);
     for (const ReplicatedRange& range : origin.placements.at(table->keyspace).ranges) {
+      if (range.final_horizon == 0) continue;  // Nothing of it is purged.
       grace = std::min(grace, range.final_horizon - std::min(range.final_horizon, former_horizon));
     }
   }
@@ -147,15 +149,22 @@ bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
   const WallSeconds former_horizon = state.get_former_horizon(target.table_id);
   const bool counts_former_horizon =
       first_write_time || former_horizon > state.get_hold_time(target.table_id);
+  // A table under the hold of an earlier restore has purged nothing since the start of that hold,
+  // which recorded the former horizon, unless it was under an earlier release.
+  const bool is_bounded_by_former_horizon =
+      former_horizon != 0 && state.has_hold_time(target.table_id) &&
+      std::cmp_equal(grace, target.options.gc_grace_seconds) &&
+      state.get_max_purge_horizon(target.table_id, grace) == 0;
   return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
     const WallSeconds time =
         std::max(first_write_time.value_or(0),
                  range.delivered_time.value_or(subtract_margins(node, origin, 1)));
     if (counts_former_horizon && former_horizon > time) return true;
+    if (is_bounded_by_former_horizon) return false;
     const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
       return range_state.horizon.get_table_horizon(target.table_id, grace) > time;
     };
-    // A table under the hold of an earlier restore has purged nothing since that restore.
+    // Without earlier writes, a span under a hold has purged nothing.
     return std::ranges::any_of(
         state.list_matching_spans(state, range.span, is_purged), [&](storage::TokenSpan span) {
           return first_write_time ||

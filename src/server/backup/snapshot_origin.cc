@@ -26,7 +26,8 @@ bool SnapshotOrigin::is_foreign_token(std::string_view keyspace, Token token) co
   return is_intact && placement != placements.end() && !find_range(placement->second, token);
 }
 
-bool SnapshotOrigin::is_damaged_token(std::string_view keyspace, Token token) const {
+bool SnapshotOrigin::is_damaged_token(std::string_view keyspace, Token token,
+                                      uint32_t replication_factor) const {
   const auto has_token = [&](storage::TokenSpan span) {
     return span.first <= token && token <= span.last;
   };
@@ -37,7 +38,8 @@ bool SnapshotOrigin::is_damaged_token(std::string_view keyspace, Token token) co
   }
   // Without replication, the node may have the only copy of a range that has left it.
   const std::vector<ReplicatedRange>& ranges = placement->second.ranges;
-  return !ranges.empty() && ranges.front().replicas.size() > 1;
+  if (!ranges.empty()) return ranges.front().replicas.size() > 1;
+  return replication_factor > 1 && placement->second.replica_nodes.size() > 1;
 }
 
 std::set<NodeId> list_other_replicas(const SnapshotOrigin& origin) {

@@ -52,8 +52,8 @@ struct SnapshotOrigin {
   // their deletions. A node that is not intact may hold the last copy of a range that has left it.
   bool is_foreign_token(std::string_view keyspace, Token token) const;
   // Whether the node may have lost, or never got, a deletion of `token` that other replicas have
-  // purged.
-  bool is_damaged_token(std::string_view keyspace, Token token) const;
+  // purged. `replication_factor` is the total that the keyspace had in the snapshot.
+  bool is_damaged_token(std::string_view keyspace, Token token, uint32_t replication_factor) const;
   // Whether a DROP or TRUNCATE made the snapshot, which dates it to the end of a second.
   bool is_automatic() const { return (start_microseconds + 1) % 1'000'000 == 0; }
 };

@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "server/backup/snapshot_origin.h"
 #include "storage/store.h"
 #include "unit/backup/backup_fixture.h"
 
@@ -92,6 +93,13 @@ TEST_F(FormerReplicaTest, DamagedSnapshotRevivesNoRow) {
   EXPECT_THAT(select_rows("SELECT JSON k FROM ks.t"), testing::IsEmpty());
   ASSERT_OK(run_command(0, "restore", {{"name", "backup"}, {"include_damaged_spans", "true"}}));
   EXPECT_THAT(select_rows("SELECT JSON k FROM ks.t"), testing::Not(testing::IsEmpty()));
+}
+
+TEST(FormerReplicaOriginTest, RowsOfANodeWithoutRangesAreDamagedIfTheyHaveOtherReplicas) {
+  SnapshotOrigin origin{.is_intact = false};
+  origin.placements["ks"].replica_nodes = {1, 2, 3};
+  EXPECT_TRUE(origin.is_damaged_token("ks", 0, 3));
+  EXPECT_FALSE(origin.is_damaged_token("ks", 0, 1));
 }
 
 TEST_F(FormerReplicaTest, RolledBackNodeDiscardsTheRowsOfReleasedRanges) {

@@ -188,6 +188,11 @@ TEST_F(PurgeBetweenSnapshotsTest, RestoreAfterTheEndOfTheHoldReturnsNoPurgedRow)
   purge_row();
   EXPECT_THAT(get_command_error(0, "restore", {{"name", "backup"}}),
               HasSubstr("--allow-purged-deletions"));
+  // A new hold does not hide that purge.
+  run_on_all_nodes("snapshot", {{"name", "later"}});
+  run_on_all_nodes("restore", {{"name", "later"}, {"allow_purged_deletions", "true"}});
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "backup"}}),
+              HasSubstr("--allow-purged-deletions"));
   EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
 }
 
@@ -214,6 +219,49 @@ TEST_F(PurgeBetweenSnapshotsTest, PurgeUnderATemporaryGraceIsRemembered) {
     run_on_all_nodes("restore", {{"name", "earlier"}});
     EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr(kOutdatedMessage)) << name;
   }
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, HoldDoesNotHideAPurgeUnderATemporaryGrace) {
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, v int)",
+                   "INSERT INTO ks.t (k, v) VALUES (1, 1)",
+                   "CREATE TABLE ks.other (k int PRIMARY KEY, v int)"});
+  run_on_all_nodes("snapshot", {{"name", "backup"}});
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0"});
+  purge_row();
+  run_on_all_nodes("restore", {{"name", "backup"},
+                               {"table", "ks.other"},
+                               {"into", "ks.t"},
+                               {"allow_purged_deletions", "true"}});
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 864000"});
+  simulation_.run_for(1s);
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "backup"}, {"table", "ks.t"}}),
+              HasSubstr("--allow-purged-deletions"));
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, RestoreIntoTheLiveTableContinuesUnderItsHold) {
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 10",
+                   "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
+  run_on_all_nodes("snapshot", {{"name", "backup"}});
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_EQ(get_command_error(index, "restore", {{"name", "backup"}}), "");
+    purge_row();
+  }
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+}
+
+// A known issue: without a purge round, nothing bounds the age of a deletion that a snapshot lacks.
+TEST_F(PurgeBetweenSnapshotsTest, KnownIssueSnapshotBeforeTheFirstPurgeRoundIsRefused) {
+  execute_queries(
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
+  cluster_.get_machine(2).cut_power();
+  simulation_.run_for(5s);
+  take_snapshot(0);
+  start_node(2);
+  simulation_.run_for(20s);
+  const std::string error = get_command_error(0, "restore", {{"name", "backup"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may have purged deletions");
 }
 
 // A known issue: a purged tombstone leaves no trace.

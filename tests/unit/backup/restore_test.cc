@@ -462,18 +462,6 @@ TEST_F(RestoreTest, JoiningNodeMakesNoTableIncomplete) {
   EXPECT_EQ(get_command_error(0, "check-restore"), "");
 }
 
-TEST_F(RestoreTest, ReceiptsSurviveTheLossOfADisk) {
-  create_table(1);
-  take_backup();
-  execute_queries({"TRUNCATE ks.t"});
-  restore_backup();
-  cluster_.get_machine(2).cut_power();
-  cluster_.get_machine(2).get_disk().wipe_contents();
-  start_node(2);
-  simulation_.run_for(5s);
-  EXPECT_EQ(get_command_error(0, "check-restore"), "");
-}
-
 TEST_F(RestoreTest, CorruptSnapshotOfOneReplicaIsNotComplete) {
   create_table(50, 1000);
   execute_queries({"TRUNCATE ks.t"});
