@@ -109,7 +109,10 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     }
     Error failure = round->describe_failure();
     if (failure.code == ErrorCode::stale_metadata) {
-      co_await cluster_.wait_for_epoch(planned_epoch + 1, options.deadline);
+      // A replica may refuse the schema epoch of the request, which no later metadata changes.
+      const cluster::Epoch refused_epoch =
+          options.schema_epoch == 0 ? planned_epoch : std::min(planned_epoch, options.schema_epoch);
+      co_await cluster_.wait_for_epoch(refused_epoch + 1, options.deadline);
       if (!directory_.is_current(replica_map)) break;
     }
     // A timeout before `round_deadline` means lost connections. A fence closes those of live
