@@ -6,8 +6,11 @@
 
 **Cause.** They looked only at the state of the process, its recovery and its membership. The check dates from when a failed log write ended the process.
 
-**Fix.** They fail on the storage problems that `status` and `check-safe-to-stop` know: a failing log, a full disk and a failing flush.
+**Fix.** They fail while the commit log has an I/O error.
+
+**Failed attempt.** They also failed on a full disk. The disks of a cluster fill together, so a Kubernetes service would have had no contact point for the reads that full nodes serve.
+`check-safe-to-stop` counts full nodes.
 
 **Cost.** A Kubernetes service omits such a node as a contact point, although it serves reads.
 
-**Test.** `StorageCommandTest.NodeKeepsRunningAfterAFailedLogWrite`.
+**Tests.** `StorageCommandTest.NodeKeepsRunningAfterAFailedLogWrite`, `test_full_node_stays_a_contact_point`.

@@ -72,6 +72,12 @@ def test_healthy_nodes_restart_beside_a_full_node(
         assert list(full_session.execute(f"SELECT * FROM {table}")) == [(1, "new")]
 
 
+def test_full_node_stays_a_contact_point(small_node: Node) -> None:
+    with fill_filesystem(small_node.data_directory):
+        wait_until(lambda: "refusing writes" in small_node.read_log(), "the node refuses writes")
+        small_node.run_admin_command("check-ready")
+
+
 def test_full_node_restarts_and_takes_part_in_schema_changes(
     scenario: Scenario, small_node: Node
 ) -> None:

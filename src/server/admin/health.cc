@@ -64,9 +64,12 @@ std::optional<std::string> find_reason_for_not_serving(Node& node) {
   return std::nullopt;
 }
 
+Task<std::vector<storage::StoreStatistics>> list_store_statistics(Node& node) {
+  co_return co_await run_on_all_cores([&] { return node.get_services().store->get_statistics(); });
+}
+
 Task<std::optional<std::string>> find_storage_problem(Node& node) {
-  const std::vector<storage::StoreStatistics> stores =
-      co_await run_on_all_cores([&] { return node.get_services().store->get_statistics(); });
+  const std::vector<storage::StoreStatistics> stores = co_await list_store_statistics(node);
   if (std::ranges::any_of(stores, &storage::StoreStatistics::has_log_error)) {
     co_return "refuses writes, because it cannot write its commit log";
   }
@@ -215,6 +218,11 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
 
 Task<std::optional<std::string>> find_unreadiness_reason(Node& node) {
   if (std::optional<std::string> reason = find_reason_for_not_serving(node)) co_return reason;
+  // The disks of a cluster fill together, and clients still need contact points for their reads.
+  if (std::ranges::none_of(co_await list_store_statistics(node),
+                           &storage::StoreStatistics::has_log_error)) {
+    co_return std::nullopt;
+  }
   co_return co_await find_storage_problem(node);
 }
 
