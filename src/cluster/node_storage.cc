@@ -9,7 +9,7 @@
 namespace widecore::cluster {
 namespace {
 
-constexpr RecordFormat kFormat{"WCMD", 3};
+constexpr RecordFormat kFormat{"WCMD", 4};
 constexpr std::string_view kIdentityFile = "identity";
 constexpr std::string_view kRaftFile = "raft";
 constexpr std::string_view kMetadataFile = "metadata";
