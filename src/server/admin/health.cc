@@ -104,7 +104,7 @@ Task<NodeHealth> assess_local_health(Node& node) {
   const cluster::ClusterService& cluster = *node.get_services().cluster;
   if (const std::optional<NodeId> witness = node.get_dropped_tables().find_awaited_witness()) {
     health.problems.push_back(fmt::format(
-        "writes the snapshot of a dropped table once {} has checked its disk or is removed",
+        "completes the snapshot of a dropped table once {} has checked its disk or is removed",
         format_ip_address(cluster.get_metadata()->get_node(*witness).address.ip)));
   }
   for (const auto& [keyspace_name, keyspace] : cluster.get_metadata()->get_schema().keyspaces) {
