@@ -170,6 +170,19 @@ TEST_F(ClientAvailabilityTest, NewlyIsolatedNodeReportsNoMissedTableAsInvalid) {
   EXPECT_EQ(get_error_code(send_query(0, "SELECT k FROM ks.absent")), ErrorCode::invalid_argument);
 }
 
+// A known issue: the node cannot tell whether it has missed the creation of the column.
+TEST_F(ClientAvailabilityTest, KnownIssueInvalidStatementIsUnavailableWithoutTheVoters) {
+  create_table();
+  for (const size_t node : {1, 2}) cluster.get_machine(node).kill_process();
+  const auto connection = open_connection(0);
+  ByteBuffer frame;
+  protocol::append_request_frame(frame, 0, protocol::QueryRequest{"SELECT absent FROM ks.t"});
+  const auto error_code = get_error_code(
+      simulation.run_task(client, [&] { return connection->call(frame, kNoDeadline); }));
+  ASSERT_THAT(error_code, testing::AnyOf(ErrorCode::unavailable, ErrorCode::invalid_argument));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, ErrorCode::invalid_argument), "error_code");
+}
+
 // The Java driver reads system.peers only after Invalid for system.peers_v2.
 TEST_F(ClientAvailabilityTest, IsolatedNodeReportsSchemaIndependentErrorsAsInvalid) {
   cluster.isolate_node(2);

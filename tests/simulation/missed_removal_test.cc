@@ -410,6 +410,14 @@ class DelayedTruncationTest : public MissedRemovalTest {
     send_delayed_statement(kTruncation, clock_error, delay);
     return write_after_statements({kTruncation}, clock_error);
   }
+  auto execute_with_constant_timestamp(std::string_view text) {
+    const auto send_request = [&] {
+      protocol::QueryRequest request{text, {}};
+      request.parameters.default_timestamp = 1234;
+      return send_direct_request(cluster.get_machine(1).get_address(), make_frame(request), 20s);
+    };
+    return simulation.run_task(client, send_request).message;
+  }
   void evict_outcomes() {
     for (size_t index = 0; index < cluster::MetadataState::kMaxOutcomeCount; ++index) {
       ASSERT_OK(execute_query(1, fmt::format("CREATE TYPE simulation.u{} (a int)", index)));
@@ -499,28 +507,29 @@ TEST_F(DelayedTruncationTest, EarlierStatementOfAFastClockHidesNoRepetition) {
 }
 
 TEST_F(DelayedTruncationTest, ClientWithAConstantTimestampDiscardsWhatItCreated) {
-  const auto execute_statement = [&](std::string_view text) {
-    const auto send_request = [&] {
-      protocol::QueryRequest request{text, {}};
-      request.parameters.default_timestamp = 1234;
-      return send_direct_request(cluster.get_machine(1).get_address(), make_frame(request), 20s);
-    };
-    return simulation.run_task(client, send_request).message;
-  };
   for (int round = 0; round < 2; ++round) {
     ASSERT_OK(
-        execute_statement("CREATE KEYSPACE other WITH replication = "
-                          "{'class': 'SimpleStrategy', 'replication_factor': 3}"));
+        execute_with_constant_timestamp("CREATE KEYSPACE other WITH replication = "
+                                        "{'class': 'SimpleStrategy', 'replication_factor': 3}"));
     for (const std::string_view text :
          {"DROP KEYSPACE other", "CREATE TABLE simulation.u (id int PRIMARY KEY)",
           "TRUNCATE simulation.u", "TRUNCATE simulation.u", "DROP TABLE simulation.u",
           "ALTER TABLE simulation.t ADD extra int", "ALTER TABLE simulation.t DROP extra"}) {
-      ASSERT_OK(execute_statement(text));
+      ASSERT_OK(execute_with_constant_timestamp(text));
     }
   }
   // A driver's repetition has the same timestamp too, whatever the error of its clock.
-  ASSERT_OK(execute_statement(kTruncation));
-  EXPECT_EQ(get_error_code(execute_statement(kTruncation)), ErrorCode::unavailable);
+  ASSERT_OK(execute_with_constant_timestamp(kTruncation));
+  EXPECT_EQ(get_error_code(execute_with_constant_timestamp(kTruncation)), ErrorCode::unavailable);
+}
+
+// A known issue: the second statement equals a driver's repetition of the first.
+TEST_F(DelayedTruncationTest, KnownIssueSecondTruncationWithAConstantTimestampIsRefused) {
+  ASSERT_OK(execute_with_constant_timestamp(kTruncation));
+  ASSERT_OK(execute_query(1, kInsertRow));
+  simulation.run_for(1min);
+  const bool is_truncated = execute_with_constant_timestamp(kTruncation).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_truncated), "is_truncated");
 }
 
 // An expected failure: see journal/bug-late-schema-statement.md.

@@ -215,7 +215,9 @@ Result<> DiskLossInjector::roll_back_without_running_witness() {
   cluster_.end_isolations();
   get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_));
   for (const size_t node : {affected_node_, lagging_node}) cluster_.start_node(node);
-  simulation_.run_for(draw_duration(random_, 500ms, 8s));
+  // Without the delay, a holder can start at the same time as the old disk.
+  if (absence != power_loss || random_.draw_bool(0.5))
+    simulation_.run_for(draw_duration(random_, 500ms, 8s));
   for (const size_t node : nodes) faults_.keep_node_down(node);
   return {};
 }

@@ -359,29 +359,34 @@ TEST_F(RestoreTest, NodeThatLostItsTombstonesRevivesNoRowOfADroppedTable) {
 class FiveReplicaRestoreTest : public BackupFixture {
  protected:
   FiveReplicaRestoreTest() : BackupFixture(5, 5) {}
+
+  // Node 2 learns of the drop from node 1, which has forgotten the later states of its disk.
+  void SetUp() override {
+    BackupFixture::SetUp();
+    create_table(100, 2000);
+    run_on_all_nodes("compact");
+    SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
+    const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
+    execute_queries({"DELETE FROM ks.t WHERE k = 0"});
+    simulation_.run_for(20s);
+    run_on_all_nodes("compact");
+    cluster_.get_machine(2).cut_power();
+    disk.restore_snapshot(old_disk);
+    simulation_.run_for(10s);
+    execute_queries({"DROP TABLE ks.t"});
+    simulation_.run_for(5s);
+    cluster_.get_machine(1).cut_power();
+    cluster_.get_machine(1).get_disk().wipe_contents();
+    cluster_.start_node(1);
+    simulation_.run_for(20s);
+    for (const size_t index : {0, 3, 4}) cluster_.get_machine(index).cut_power();
+    cluster_.start_node(2);
+    simulation_.run_for(30s);
+  }
 };
 
-// Node 2 learns of the drop from node 1, which has forgotten the later states of its disk.
 TEST_F(FiveReplicaRestoreTest, RollbackThatIsNoticedLateRevivesNoRowOfADroppedTable) {
-  create_table(100, 2000);
-  run_on_all_nodes("compact");
   SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
-  const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
-  execute_queries({"DELETE FROM ks.t WHERE k = 0"});
-  simulation_.run_for(20s);
-  run_on_all_nodes("compact");
-  cluster_.get_machine(2).cut_power();
-  disk.restore_snapshot(old_disk);
-  simulation_.run_for(10s);
-  execute_queries({"DROP TABLE ks.t"});
-  simulation_.run_for(5s);
-  cluster_.get_machine(1).cut_power();
-  cluster_.get_machine(1).get_disk().wipe_contents();
-  cluster_.start_node(1);
-  simulation_.run_for(20s);
-  for (const size_t index : {0, 3, 4}) cluster_.get_machine(index).cut_power();
-  cluster_.start_node(2);
-  simulation_.run_for(30s);
   const Json snapshots = run_command(2, "list-snapshots").value();
   EXPECT_EQ(snapshots.at("dropped-ks-t-1").at("state"), "pending");
   EXPECT_TRUE(disk.read_file("/data/snapshots/dropped-ks-t-1/manifest"));
@@ -394,6 +399,22 @@ TEST_F(FiveReplicaRestoreTest, RollbackThatIsNoticedLateRevivesNoRowOfADroppedTa
     ASSERT_OK(run_command(index, "restore", {{"name", "dropped-ks-t-1"}}));
   }
   EXPECT_EQ(select_rows("SELECT k FROM ks.t").size(), 99U);
+}
+
+// A known issue: the spans that are found lost later are added only to the original manifest.
+TEST_F(FiveReplicaRestoreTest, KnownIssueCopyOfAPendingSnapshotRevivesADeletedRow) {
+  SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
+  const std::string directory = "/data/snapshots/dropped-ks-t-1";
+  for (const std::string& path : disk.list_files(directory)) {
+    disk.write_file("/data/snapshots/copy" + path.substr(directory.size()), *disk.read_file(path));
+  }
+  cluster_.start_all_nodes();
+  simulation_.run_for(30s);
+  create_table(0);
+  simulation_.run_for(30s);
+  ASSERT_OK(run_command(2, "restore", {{"name", "copy"}}));
+  const size_t deleted_row_count = select_rows("SELECT k FROM ks.t WHERE k = 0").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deleted_row_count, 0U), "deleted_row_count");
 }
 
 // Node 3 misses the drop of ks.t, and returns after node 4 has stopped.

@@ -96,9 +96,9 @@ class BatchPurgeTest : public testing::Test {
   // Stops two nodes, which leaves some partitions without a quorum. Returns the ids of the batches
   // that then time out with the promise that they will be completed.
   std::vector<int> leave_batches_unfinished(const std::vector<std::string>& tables = {"k.t"},
-                                            int coordinator = 0) {
-    machines_[3]->kill_process();
-    machines_[4]->kill_process();
+                                            int coordinator = 0,
+                                            std::array<int, 2> stopped_nodes = {3, 4}) {
+    for (const int index : stopped_nodes) machines_[index]->kill_process();
     simulation_.run_for(20s);
     std::vector<int> batch_ids;
     // A batch is stored only if two random partitions of each of its keyspaces have a quorum.
@@ -424,6 +424,29 @@ TEST_F(BatchPurgeTest, PurgingContinuesWithMoreReplicasThanNodes) {
   ASSERT_OK(execute_query(format_batch(0)));
   simulation_.run_for(10s);
   expect_horizon_to_advance();
+}
+
+// Some records are only on node 4, which stays down, and on one other replica.
+TEST_F(BatchPurgeTest, BatchesCompleteAfterRoundsBesideADownNode) {
+  const std::vector<int> batch_ids = leave_batches_unfinished({"k.t"}, 0, {2, 3});
+  machines_[4]->cut_power();
+  for (const int index : {2, 3}) machines_[index]->restart_process();
+  simulation_.run_for(30s);
+  restart_stopped_nodes();
+  expect_row_counts(batch_ids, kPartitionCount);
+  EXPECT_EQ(count_discarded_mutations(), 0);
+}
+
+// Node 4 is down before it begins the replay of its records, and again in the middle of it.
+TEST_F(BatchPurgeTest, InterruptedReplayCompletesAfterTheGracePeriod) {
+  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 180"));
+  store_records_on_stopped_node();
+  simulation_.run_for(70s);
+  ASSERT_NO_FATAL_FAILURE(interrupt_replay());
+  simulation_.run_for(150s);
+  restart_stopped_nodes();
+  EXPECT_GT(count_rows("b > 0"), 0);
+  EXPECT_EQ(count_partial_batches(), 0);
 }
 
 TEST_F(BatchPurgeTest, SchemaChangesLeaveTheOtherPartsWhole) {

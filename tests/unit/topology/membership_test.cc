@@ -365,6 +365,24 @@ TEST_F(StalledJoinTest, RepairProceeds) {
   }
 }
 
+// A known issue: a node that gains a range takes part in no repair until it has copied it.
+TEST_F(MembershipTest, KnownIssueRepairFailsForRangesThatAreBeingCopied) {
+  start_with_data(3);
+  const size_t joining = add_node();
+  const auto is_copying = [&] {
+    const auto transition = get_topology().transition;
+    return transition && transition->stage == cluster::TransitionStage::copy;
+  };
+  ASSERT_TRUE(simulation_.run_until(is_copying, 1min));
+  DiskOptions& disk = machines_[joining]->get_disk().get_options();
+  disk.min_latency = disk.max_latency = 500ms;
+  simulation_.run_for(1s);
+  ASSERT_TRUE(is_copying());
+  const auto summary = synchronize_ring(0);
+  const std::string error = summary ? "" : summary.error().message;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "a replica is copying tokens");
+}
+
 // A known issue: a start must save its boot, and even the reserve of that file needs new blocks.
 TEST_F(MembershipTest, KnownIssueFullCopyOnWriteDiskPreventsAStart) {
   start_with_data(3);
