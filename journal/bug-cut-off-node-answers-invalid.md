@@ -15,7 +15,7 @@ A majority has saved each successful change, so one of them has it. If too few a
 | A barrier of the metadata log | Rejected: every invalid statement would get Unavailable during an election, and with one of two nodes down |
 | Retrying Invalid in the client | Rejected: it would lead from a node with the new schema to one with the old |
 
-**Cost.** An invalid statement takes a round trip to the voters. Without them it gets Unavailable, with the original message.
+**Cost.** An invalid statement takes a round trip to the voters. Without them it gets Unavailable, with the original message (`ClientAvailabilityTest.KnownIssue*`).
 
 **Tests.** `ClientAvailabilityTest.UsesATableThatAnIsolatedNodeLacks` and `NewlyIsolatedNodeReportsNoMissedTableAsInvalid`.
 

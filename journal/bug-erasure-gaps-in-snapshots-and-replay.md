@@ -21,11 +21,11 @@ The merge omits dropped columns. The command fails, and names the directory, if 
 
 For the third case, the [notice](bug-erasure-misses-copied-sstables.md) of an erasure makes the other replicas flush and save their cursors first.
 
-The second case is open, and so is one that a later tester found: the snapshot of a replica that missed the deletion, and then the drop, keeps the values. The two depend on each other.
+The second case is open, and so is one that another independent model found: the snapshot of a replica that missed the deletion, and then the drop, keeps the values. The two depend on each other.
 A tombstone must stay in a snapshot, because that of a lagging node may hold the rows that it covers, and may have been copied elsewhere. The lagging node's files are those of a run without the deletion,
 and nothing is replayed to a dropped table. Only a repair between snapshots would remove the values; it was not built. The snapshots expire after a day by default, and the manual says which to delete earlier.
 
-That tester also found dropped columns in an automatic snapshot that was copied to another filesystem, and values that an unfinished logged batch wrote back after the erasure.
+That model also found dropped columns in an automatic snapshot that was copied to another filesystem, and values that an unfinished logged batch wrote back after the erasure.
 The copy now omits those columns. The erasure first completes the stored batches, for which it needs all replicas of the keyspaces that have had one.
 
 ## Tests

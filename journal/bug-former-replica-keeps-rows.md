@@ -16,7 +16,7 @@ A replay carries the sender's placement epoch, and a receiver that is not behind
 releases have left such rows, so snapshots and restores also omit them, and the erasure discards them.
 
 A damaged snapshot keeps such rows: no topology change copies a dropped table, so its node may have the last copy of a range.
-A later tester suspected that its restore revives them, and a test confirmed it. They now count as damaged spans, which need `--include-damaged-spans` unless the keyspace has one replica.
+Another independent model suspected that its restore revives them, and a test confirmed it. They now count as damaged spans, which need `--include-damaged-spans` unless the keyspace has one replica.
 A snapshot of 0.1.0 records no ranges, and is not filtered.
 
 A node whose disk was rolled back to before a topology change kept the ranges that it had released, which cost only space. It now compares the metadata with which it started

@@ -66,7 +66,7 @@ An independent model that tested the `CreationIndex` found the first three with 
 | A client with a constant timestamp could never drop what it had created | An equal timestamp counts as a repetition | A timestamp counts as absent if it is over an hour from the arrival time, and the target's `CREATE` or `ADD` had it too |
 
 **Cost.** A client cannot drop what it has just created while its clock is behind the timestamp of another client's earlier statement for that name.
-A constant timestamp is still refused while it is within an hour of the time, and in a second `TRUNCATE` or `DROP` of a table that another client created: that equals a driver's repetition.
+A constant timestamp is still refused while it is within an hour of the time, and in a second `TRUNCATE` or `DROP` of a table that another client created: that equals a driver's repetition (`DelayedTruncationTest.KnownIssue*`).
 
 **Tests.** `DelayedTruncationTest.Drops*OfACreator*`, `.EarlierStatementOfAFastClockHidesNoRepetition`, `.ClientWithAConstantTimestampDiscardsWhatItCreated`,
 and `test_single_node_refuses_a_drop_whose_connection_has_ended`.

@@ -30,7 +30,7 @@ One that fetched the pages whole, and not by their hashes, transferred 29% of a 
 
 **Cost.** Such a read transfers up to 7.5 MiB more from each replica, and a core runs few of them at a time. A repair compares the first 256 KiB of a large, differing partition twice.
 
-**Still open.** Versions above 4 MiB count as large: paging through them in a read would make slices behind a large deletion time out. Pulls do not merge first.
+**Still open.** Versions above 4 MiB count as large: paging through them in a read would make slices behind a large deletion time out. Pulls do not merge first (`PullIsolationTest.KnownIssue*`).
 If the partition changes during each of a repair's four merges, the last is stored, and can hold a part of a batch that arrived during it.
 
 **Tests.** `ShrunkPartitionTest.*`, `ShrunkPartitionRepairTest.*` and `LargeVersionsTest.*`, whose `KnownIssue` test is an expected failure.

@@ -14,4 +14,6 @@
 disk cannot store the writes that the handover must deliver. Purging waits with it. Rounds for the ranges that do not move were not attempted: each round also settles the logged batches of the whole cluster,
 and nothing shows yet that this finds every record while the replicas of the batch log change. `cancel-topology-change` ends both waits.
 
+A repair still fails for the ranges that are being copied (`MembershipTest.KnownIssueRepairFailsForRangesThatAreBeingCopied`).
+
 **Tests.** `StalledJoinTest.RepairProceeds`. The other cases of `StalledJoinTest` are expected failures.

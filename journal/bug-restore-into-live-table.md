@@ -16,7 +16,7 @@ may have purged a deletion that the snapshot lacks. `--allow-purged-deletions` i
 
 A snapshot without horizons counts as having the greatest that was possible at its start. That is exact for an automatic one, and misses what an earlier release purged while its snapshot ran.
 
-A later tester lowered `gc_grace_seconds`, compacted, and raised it again, which hid the purge from both checks. When a node sees the option rise, its purge state now keeps the table's horizon.
+Another independent model lowered `gc_grace_seconds`, compacted, and raised it again, which hid the purge from both checks. When a node sees the option rise, its purge state now keeps the table's horizon.
 
 ## The first restore into another table
 

@@ -17,7 +17,7 @@ nor does one whose last flush failed.
 A datacenter with one or two replicas loses its local quorum with any stop. The check fails there too, says that waiting does not help, and names
 `--allow-local-quorum-outage`, which disregards only that.
 
-A later tester found that the flag also approved the stop of a datacenter's last running replica, which fails `LOCAL_ONE`, and that no report named that level.
+Another independent model found that the flag also approved the stop of a datacenter's last running replica, which fails `LOCAL_ONE`, and that no report named that level.
 It is now a hazard of its own, which the flag accepts only with a factor of 1.
 
 ## Cost

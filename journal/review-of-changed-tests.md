@@ -154,6 +154,22 @@ Random seeds lacked the triggers of several fixes. Each was added, and the fix w
 In a larger cluster that copy can take over. Seed 6223 then failed, because the check of the stores counted the superseded original as a replica that lacked a write.
 No read was wrong. That check now skips the original in this case, as in the other takeovers; quorum reads through both processes are still checked.
 
+## Sixth review
+
+A sixth independent model read the changes to existing tests from `e6891ae` to `e826053`, and those that the fifth had written.
+
+| Change | Verdict |
+|---|---|
+| `RoundsBesideADownNodeComplete*` were deleted with their fix | **Less strict.** Both check that batches complete, which also holds without that fix. They are restored as `BatchesCompleteAfterRoundsBesideADownNode` and `InterruptedReplayCompletesAfterTheGracePeriod` |
+| `RangesWhoseReplicasAreUpArePurgedWhileANodeIsDown` is an expected failure again, and replaces the one with two down nodes | Accepted. Its fix was undone, and the README lists the bug. `RecordThatOnlyAStoppedNodeHas*` is again the test of `3cfe0a8` |
+| `RestoreTest.ReceiptsSurviveTheLossOfADisk` was deleted | Accepted. It required the behaviour that reported lost rows as `complete`. `RestoreReceiptTest` requires the opposite, and the manual states the cost |
+| Further assertions in two restore tests; `evict_outcomes` | Accepted; stricter, or only moved |
+| A rollback without a running witness (`48a5df6`, `c174d9e`) | **Less strict in one respect.** Every holder stayed down for at least 0.5 s, where a quarter had started together with the old disk. Half of the runs with a power loss now omit that delay |
+| The rest of those two commits | Accepted. They add checks and triggers. `write_without_a_lease_is_converted` is caught by a directed test only |
+| A superseded original counts as no replica (`d950f4f`) | Accepted. The exemption applies only to the new partition of a larger cluster, and quorum reads are still checked. It also applies when the copy does not take over |
+| The audit's exemptions (`dfd252d`) | Accepted, and stricter; from reading. Both releases print the version that it parses |
+| The fix `e6891ae` | Accepted; from reading. Releasing a round cancels its queued writes, and nothing suspends between the new check and that release. The only other wait follows a replica's refusal, so that write already counts as sent |
+
 ## Checks that were loosened earlier
 
 | Check | State |
