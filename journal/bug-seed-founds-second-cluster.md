@@ -42,3 +42,16 @@ having one, although members reached them. Only a sole seed waited, and only to 
 `FormationTest.ThreeNodesAreVotersWhenTheyHaveStarted`, which limits the rest of the start to 1 s.
 
 **Tests.** `TakeoverTest.AllSeedsWithEmptyDisksRejoin*`.
+
+## Several empty seeds at new addresses
+
+**Found by** an independent model that tested the fix above. Two named seeds that returned with empty disks at new addresses founded a second cluster beside four live members.
+
+**Cause.** The voters connect to the addresses from their own start, and members resolved the names again only for a sole seed, or after an earlier move.
+The test found a second cause: a seed recorded its contacts only after it had loaded its state, so it never asked a member whose open connection it had accepted before that.
+
+**Fix.** Members also resolve the names while a member is down or suspected, and no seed is up and unsuspected. Waiting for the down mark could outlast the founding delay. A node records contacts before it listens.
+
+**Limits.** Names are resolved once a second, and less often if that is slow. A seed on a loopback address waits only 0.6 s. Seeds that share a range then wait for each other, until `accept-data-loss`.
+
+**Tests.** `TakeoverTest.AllSeedsWithEmptyDisksRejoinAtNewAddresses*`.

@@ -281,13 +281,24 @@ Task<> AddressTracker::run_seed_connection_loop() {
   }
 }
 
-// The others find a node that has never moved, unless it joined after they stopped. A sole seed may
-// have restarted without its disk at another address.
+// The others find a node that has never moved, unless it joined after they stopped. All seeds may
+// have restarted without their disks at other addresses. A suspicion suffices then, because they
+// can found a cluster before the failure detector marks them down.
 bool AddressTracker::needs_seeds() const {
   size_t up_count = 0;
+  bool is_member_unresponsive = false;
+  bool is_seed_responsive = false;
   for (const NodeInfo& node : replica_.get_topology().nodes) {
-    up_count += node.is_participant() && failure_detector_.is_node_up(node.id);
+    if (!node.is_participant()) continue;
+    const bool is_up = failure_detector_.is_node_up(node.id);
+    up_count += is_up;
+    if (!is_up || failure_detector_.is_node_suspected(node.id)) {
+      is_member_unresponsive = true;
+    } else if (std::ranges::count(options_.seeds, node.address) != 0) {
+      is_seed_responsive = true;
+    }
   }
+  if (is_member_unresponsive && !is_seed_responsive) return true;
   return up_count < replica_.get_topology().count_participants() &&
          (up_count <= 1 || options_.seeds.size() == 1 ||
           replica_.get_address_claims().get_digest() != 0);

@@ -49,7 +49,7 @@ ClusterController::Member::Member(ClusterController& controller, StoredNodeState
 Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by_core) {
   CO_ASSIGN_OR_RETURN(StoredNodeState stored, co_await storage_.load_state());
   formation_.emplace(
-      options_, stored.identity, rpc_, transport_, storage_, start_progress_,
+      options_, stored.identity, rpc_, transport_, storage_, start_progress_, contacts_,
       [this] { return list_voter_addresses(); },
       [this] { return member_ ? &member_->replica.get_topology() : nullptr; },
       [this](NodeId id) { return member_->failure_detector.is_node_up(id); });

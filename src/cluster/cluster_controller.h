@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "cluster/cluster_formation.h"
 #include "cluster/fork_detector.h"
@@ -13,7 +14,10 @@ namespace widecore::cluster {
 class ClusterController {
  public:
   ClusterController(rpc::RpcService& rpc, ClusterOptions options)
-      : options_(std::move(options)), rpc_(rpc) {}
+      : options_(std::move(options)), rpc_(rpc) {
+    // A member may connect while start() loads the state, and then keeps that connection.
+    rpc_.set_contact_listener([this](const SocketAddress& address) { contacts_.insert(address); });
+  }
 
   // See ClusterService::start(). The other functions need it to have succeeded.
   Task<Result<>> start(std::vector<ClusterService*> services_by_core);
@@ -68,6 +72,7 @@ class ClusterController {
   Transport transport_{rpc_};
   NodeStorage storage_{options_.directory};
   StartProgress start_progress_;
+  std::set<SocketAddress> contacts_;  // The nodes that connected before this one was a member.
   std::optional<ClusterFormation> formation_;
   std::optional<CorePublisher> publisher_;
   std::unique_ptr<Member> member_;

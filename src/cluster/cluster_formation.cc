@@ -40,7 +40,7 @@ Result<> check_cluster_settings(const ClusterOptions& options) {
 
 ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity identity,
                                    rpc::RpcService& rpc, Transport& transport, NodeStorage& storage,
-                                   StartProgress& progress,
+                                   StartProgress& progress, const std::set<SocketAddress>& contacts,
                                    std::function<std::vector<SocketAddress>()> list_voter_addresses,
                                    std::function<const Topology*()> find_topology,
                                    std::function<bool(NodeId)> is_node_up)
@@ -50,9 +50,9 @@ ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity i
       transport_(transport),
       storage_(storage),
       progress_(progress),
+      contacts_(contacts),
       find_topology_(std::move(find_topology)),
       is_node_up_(std::move(is_node_up)) {
-  rpc_.set_contact_listener([this](const SocketAddress& address) { contacts_.insert(address); });
   if (identity_.cluster_id) transport_.set_cluster_id(*identity_.cluster_id);
   rpc_.register_call_handler<DiscoveryRequest>(
       [this, list_voter_addresses = std::move(list_voter_addresses)](

@@ -28,6 +28,7 @@ class ClusterFormation {
   // `list_voter_addresses` and `find_topology` return nothing until the node is a member.
   ClusterFormation(const ClusterOptions& options, NodeIdentity identity, rpc::RpcService& rpc,
                    Transport& transport, NodeStorage& storage, StartProgress& progress,
+                   const std::set<SocketAddress>& contacts,
                    std::function<std::vector<SocketAddress>()> list_voter_addresses,
                    std::function<const Topology*()> find_topology,
                    std::function<bool(NodeId)> is_node_up);
@@ -67,12 +68,12 @@ class ClusterFormation {
   Transport& transport_;
   NodeStorage& storage_;
   StartProgress& progress_;
+  const std::set<SocketAddress>& contacts_;  // The nodes that have connected to this one.
   const std::function<const Topology*()> find_topology_;
   const std::function<bool(NodeId)> is_node_up_;
   Semaphore identity_mutex_{1};
   // ClusterOptions::founding_delay after all other seeds had first answered.
   std::optional<MonotonicTime> founding_time_;
-  std::set<SocketAddress> contacts_;  // The nodes that have connected to this one.
   // A contact that has answered with DiscoveryResponse::may_succeed_member.
   std::optional<SocketAddress> ambiguous_contact_;
   bool has_unreachable_voter_ = false;

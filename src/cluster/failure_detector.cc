@@ -159,6 +159,10 @@ bool FailureDetector::is_node_up(NodeId id) const {
   return id < members_.size() && members_[id].status.liveness != Liveness::down;
 }
 
+bool FailureDetector::is_node_suspected(NodeId id) const {
+  return id < members_.size() && members_[id].entry.is_suspected;
+}
+
 bool FailureDetector::has_announced_stop(NodeId id) const {
   return id < members_.size() && members_[id].entry.version != 0 &&
          members_[id].entry.liveness == Liveness::down;

@@ -39,6 +39,8 @@ class FailureDetector {
   Task<bool> wait_for_saved_schema(uint64_t change_count, MonotonicTime deadline);
 
   bool is_node_up(NodeId id) const;
+  // Whether a probe of the node has failed, and the node has not refuted that suspicion.
+  bool is_node_suspected(NodeId id) const;
   // Whether the last news of the node is its own announcement of a planned stop.
   bool has_announced_stop(NodeId id) const;
   // Zero for a node that is up.

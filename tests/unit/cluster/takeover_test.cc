@@ -147,6 +147,44 @@ TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinIfMembersReachOnlyTheSecond) {
   for (uint64_t seed = 0; seed < 6; ++seed) expect_empty_seeds_to_rejoin(seed, true);
 }
 
+// Nodes 0 and 1 are the seeds, by name. They start with empty disks at new addresses.
+void expect_moved_seeds_to_rejoin(uint64_t seed, Duration downtime) {
+  SCOPED_TRACE(seed);
+  TestCluster cluster(seed, 6, 1);
+  std::deque<TestNode>& nodes = cluster.nodes;
+  for (TestNode& node : nodes) {
+    node.options.seeds.resize(2);
+    node.options.seed_names = {nodes[0].machine->get_name(), nodes[1].machine->get_name()};
+  }
+  start_with_table(cluster, 1);  // Successors that share a range would wait for each other.
+  cluster.simulation.run_for(130ms * seed);
+  for (const size_t index : {0, 1}) {
+    TestNode& node = nodes[index];
+    node.options.host_id = node.get_metadata().get_local_node().host_id;
+    node.machine->cut_power();
+    node.machine->get_disk().wipe_contents();
+    cluster.simulation.swap_addresses(*node.machine, cluster.simulation.add_machine());
+    node.options.client_address.ip = node.machine->get_address();
+  }
+  cluster.simulation.run_for(downtime);
+  for (const size_t index : {0, 1}) {
+    nodes[index].options.seeds = {nodes[0].get_address(), nodes[1].get_address()};
+    TestCluster::start_node(nodes[index]);
+  }
+  for (const size_t index : {0, 1}) {
+    ASSERT_OK(cluster.wait_for_start(nodes[index]));
+    EXPECT_NE(nodes[index].get_metadata().get_schema().find_table("features", "users"), nullptr);
+  }
+}
+
+TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinAtNewAddresses) {
+  for (uint64_t seed = 0; seed < 4; ++seed) expect_moved_seeds_to_rejoin(seed, 10s);
+}
+
+TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinAtNewAddressesBeforeTheyAreMarkedDown) {
+  for (uint64_t seed = 0; seed < 8; ++seed) expect_moved_seeds_to_rejoin(seed, 0s);
+}
+
 TEST(TakeoverTest, NewClusterFormsAtTheAddressOfAStoppedMember) {
   // Node 2 is a seed of the old cluster, and node 3 is not.
   for (const auto& [index, seed_count] : {std::pair(2, 2), std::pair(3, 2), std::pair(3, 1)}) {
