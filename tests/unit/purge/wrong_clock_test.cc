@@ -369,6 +369,15 @@ TEST_F(MinorityClockTest, NodesThatStartTogetherDoNotConfirmEachOther) {
   for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
 }
 
+// No node can distinguish this run from that of the previous test.
+TEST_F(MinorityClockTest, KnownIssueNodesThatStartTogetherWithCorrectClocksRefuseWrites) {
+  restart_nodes({0, 1}, 0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(check_clock(0)), "until it has compared its clock");
+  simulation.heal_network();
+  simulation.run_for(5s);
+  EXPECT_OK(check_clock(0));
+}
+
 TEST_F(MinorityClockTest, RunningPeerConfirmsARestartedNode) {
   for (const size_t node : {0, 1, 0}) {
     restart_nodes({node}, 0s);

@@ -223,6 +223,43 @@ TEST_P(ShrunkPartitionRepairTest, TwoLargeVersionsShowNoPartOfTheBatch) {
   for (const size_t index : {0, 2}) expect_whole_batch(index);
 }
 
+// Node 1 has a batch of a first and a last row. All nodes have 400 KiB between those rows, which
+// only node 2 has overwritten.
+class PairwiseRepairTest : public ShrunkPartitionRepairTest {
+ protected:
+  void SetUp() override {
+    core_memory_bytes_ = 64_MiB;  // No log record is flushed and removed.
+    start_cluster({1, 1, 1});
+    for (size_t index = 0; index < 3; ++index) write_large_rows(index, 1, 1);
+    for (int row = 1; row <= 40; ++row) {
+      write_to_store(2, "key", storage::encode_changes(std::vector{make_row(row, 2, "small")}));
+    }
+    const std::vector batch{make_row(0, 3, "first row"), make_row(100, 3, "last row")};
+    write_to_store(1, "key", storage::encode_changes(batch));
+  }
+};
+
+TEST_F(PairwiseRepairTest, RepairOfAllReplicasKeepsTheBatchWhole) {
+  ASSERT_OK(synchronize_ring(1));
+  expect_whole_batch(0);
+}
+
+// The merge of nodes 0 and 1 exceeds the limit of atomic repair.
+TEST_F(PairwiseRepairTest, KnownIssueRepairOfTwoReplicasSplitsTheBatch) {
+  const NodeId peer = get_node_id(0);
+  ASSERT_OK(
+      run_on_node(1, 0, [&](CoreServices& node) { return node.repair->repair_with_peer(peer); }));
+  int mutation_count = 0;
+  run_on_node(0, 0, [&](CoreServices& node) {
+    return visit_log_records(*node.store, [&](const storage::LogRecord& record) {
+      const Bytes partition = record.mutation.partition;
+      mutation_count += partition.contains("first row") || partition.contains("last row");
+    });
+  });
+  ASSERT_GT(mutation_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mutation_count, 1), "mutation_count");
+}
+
 INSTANTIATE_TEST_SUITE_P(Leaders, ShrunkPartitionRepairTest, testing::Range<size_t>(0, 3));
 
 }  // namespace
