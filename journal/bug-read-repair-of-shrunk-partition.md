@@ -32,5 +32,7 @@ One that fetched the pages whole, and not by their hashes, transferred 29% of a 
 
 **Still open.** Versions above 4 MiB count as large: paging through them in a read would make slices behind a large deletion time out. Pulls do not merge first (`PullIsolationTest.KnownIssue*`).
 If the partition changes during each of a repair's four merges, the last is stored, and can hold a part of a batch that arrived during it.
+A repair of two replicas, as after a dropped backlog, does not see deletions that only a third has, so their merge can exceed the limit. An independent model that tested this fix found that;
+no fix was attempted. `PairwiseRepairTest.KnownIssue*` is its expected failure.
 
 **Tests.** `ShrunkPartitionTest.*`, `ShrunkPartitionRepairTest.*` and `LargeVersionsTest.*`, whose `KnownIssue` test is an expected failure.
