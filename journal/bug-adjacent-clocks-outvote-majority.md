@@ -25,4 +25,7 @@ Discarding every stopped peer's reading was rejected: a cut-off minority would t
 
 **Limit.** A cut-off group cannot tell whether the clocks that left it became wrong or correct. If all were wrong and only the others were corrected, it accepts its own again until the partition ends.
 
-**Tests.** `StaleClockReadingTest.*`.
+**Open.** An independent model that tested clocks restarted a node with a correct clock beside the wrong majority. It has no agreed time, so it keeps their readings after they stop, and refuses writes until they return or it restarts again.
+Discarding them was rejected: a restarted node with a wrong clock would then accept it from one such peer when the correct majority is cut off.
+
+**Tests.** `StaleClockReadingTest.*`; expected failure: `RestartedClockReadingTest.KnownIssue*`.

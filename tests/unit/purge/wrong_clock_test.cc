@@ -420,6 +420,23 @@ TEST_F(StaleClockReadingTest, KnownIssueUncorrectedClocksAreAcceptedAfterTheCorr
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
 }
 
+class RestartedClockReadingTest : public StaleClockReadingTest {};
+
+// A node discards no reading until its clock has agreed with a majority since its start.
+TEST_F(RestartedClockReadingTest, KnownIssueStoppedMajorityOutvotesARestartedNode) {
+  step_clocks({2, 3, 4});
+  restart_nodes({0}, 0s);
+  kill_nodes({2, 3, 4});
+  simulation.run_for(65s);
+  EXPECT_OK(check_clock(1));
+  const bool is_accepted = check_clock(0).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
+  cluster.get_machine(0).kill_process();
+  cluster.start_node(0);
+  simulation.run_for(30s);
+  EXPECT_OK(check_clock(0));
+}
+
 TEST_F(StaleClockReadingTest, StoppedMinorityConfirmsNoLaterStep) {
   step_clocks({3, 4});
   kill_nodes({3, 4});
