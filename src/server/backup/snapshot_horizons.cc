@@ -149,18 +149,11 @@ bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
   const WallSeconds former_horizon = state.get_former_horizon(target.table_id);
   const bool counts_former_horizon =
       first_write_time || former_horizon > state.get_hold_time(target.table_id);
-  // A table under the hold of an earlier restore has purged nothing since the start of that hold,
-  // which recorded the former horizon, unless it was under an earlier release.
-  const bool is_bounded_by_former_horizon =
-      former_horizon != 0 && state.has_hold_time(target.table_id) &&
-      std::cmp_equal(grace, target.options.gc_grace_seconds) &&
-      state.get_max_purge_horizon(target.table_id, grace) == 0;
   return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
     const WallSeconds time =
         std::max(first_write_time.value_or(0),
                  range.delivered_time.value_or(subtract_margins(node, origin, 1)));
     if (counts_former_horizon && former_horizon > time) return true;
-    if (is_bounded_by_former_horizon) return false;
     const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
       return range_state.horizon.get_table_horizon(target.table_id, grace) > time;
     };
