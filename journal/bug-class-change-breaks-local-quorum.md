@@ -12,3 +12,7 @@
 **Cost.** Such a keyspace keeps its class, like any other whose replicas would move with it.
 
 **Test.** `RemovalBarrierTest.ClassChangeIsRefusedIfOldAndNewLocalQuorumsCanBeDisjoint`.
+
+**A gap,** found with real processes by an independent model that tested the fix. The check used the nominal factors. A factor above a datacenter's node count passed it, and a second statement
+lowered that factor without a transition; `LOCAL_QUORUM` reads then missed writes. The check now clamps both factors to the replica counts.
+Test: `RemovalBarrierTest.ClassChangeIsRefusedDespiteAFactorAboveTheNodeCount`.

@@ -269,8 +269,12 @@ Result<> check_class_change(const Topology& topology, const KeyspaceSchema& keys
   const std::span<const NodeId> replicas = placement.get_range_replicas(0);
   for (const NodeId id : replicas) {
     const std::string& datacenter = topology.nodes[id].datacenter;
-    const size_t quorum_size = simple.replication_factor / 2 + 1;
-    const size_t local_quorum_size = by_datacenter.get_datacenter_factor(datacenter) / 2 + 1;
+    const size_t local_replica_count = std::ranges::count_if(
+        replicas, [&](NodeId other) { return topology.nodes[other].datacenter == datacenter; });
+    // A factor above the replica count can later decrease to that count without a transition.
+    const size_t quorum_size = std::min<size_t>(simple.replication_factor, replicas.size()) / 2 + 1;
+    const size_t local_factor = by_datacenter.get_datacenter_factor(datacenter);
+    const size_t local_quorum_size = std::min(local_factor, local_replica_count) / 2 + 1;
     if (quorum_size + local_quorum_size > replicas.size()) continue;
     return make_error(ErrorCode::invalid_configuration,
                       "the replication class of keyspace {} cannot change, because LOCAL_QUORUM "

@@ -187,6 +187,15 @@ TEST_F(RemovalBarrierTest, ClassChangeIsRefusedIfOldAndNewLocalQuorumsCanBeDisjo
   }
 }
 
+// The only node of datacenter2 would be a LOCAL_QUORUM after a decrease of its factor to 1.
+TEST_F(RemovalBarrierTest, ClassChangeIsRefusedDespiteAFactorAboveTheNodeCount) {
+  start_cluster(4, {"features", {ReplicationStrategy::simple, 4}}, 3);
+  const ReplicationSettings settings{
+      ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}, {"datacenter2", 3}}};
+  EXPECT_EQ(get_error_code(change_schema(AlterKeyspace{"features", settings})),
+            ErrorCode::invalid_configuration);
+}
+
 TEST_F(RemovalBarrierTest, ReplicaThatCannotSaveTheRemovalDoesNotCount) {
   start_cluster(5);
   const std::vector<TestNode*> quorum = find_quorum();
