@@ -73,3 +73,14 @@ and `test_single_node_refuses_a_drop_whose_connection_has_ended`.
 
 **Open.** After 256 further metadata changes, the first two return. `DelayedTruncationTest.StillDiscardsLaterWritesOfASlowCreatorAfterAnEviction` is an expected failure.
 A fix would keep entries for dropped names for an hour, which changes the format of the metadata state; that is untried.
+
+## Dropped keyspaces and absent targets
+
+An independent model that tested the comparison with recent outcomes found two more cases with real processes. In both, the creator sends no timestamps.
+
+**Fixed.** A delayed statement on a table was not compared with a later `DROP KEYSPACE`. The proposer now includes the outcomes for the keyspace that precede its last `CREATE`.
+`is_discarded_by` is unchanged, because it also decides the effect of log entries. The cost above now extends to a keyspace that another client has dropped.
+Test: `DelayedTruncationTest.DiscardsNothingAfterItsKeyspaceWasDroppedAndCreatedAgain`.
+
+**Open.** A repeated `DROP ... IF EXISTS` of an absent target changes nothing, so no outcome has its timestamp, and the delayed original drops what is created next.
+`DelayedTruncationTest.StillDiscardsLaterWritesAfterARepetitionWithoutAnEffect` is an expected failure. A fix would log such statements; that is untried.

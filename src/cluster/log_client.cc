@@ -21,9 +21,16 @@ Result<> check_statement_order(const MetadataState& state, const SchemaChange& c
                                StatementOrigin origin) {
   if (!origin.client_timestamp) return {};
   std::vector<Creation> recent_changes;
+  const std::optional<QualifiedName> target = find_change_target(change);
+  // The last outcome for the keyspace is its CREATE. The earlier ones include its DROP statements.
+  std::optional<Creation> keyspace_change;
   for (const ChangeOutcome& outcome : state.outcomes) {
     if (outcome.is_discarded_by(change)) {
       recent_changes.push_back({outcome.epoch, outcome.client_timestamp});
+    } else if (target && outcome.target && outcome.target->name.empty() &&
+               outcome.target->keyspace == target->keyspace) {
+      if (keyspace_change) recent_changes.push_back(*keyspace_change);
+      keyspace_change = Creation{outcome.epoch, outcome.client_timestamp};
     }
   }
   if (!state.creations.is_superseded(change, *origin.client_timestamp, origin.arrival_time,

@@ -499,6 +499,32 @@ TEST_F(DelayedTruncationTest, DropsNoKeyspaceOfACreatorWithoutTimestamps) {
   EXPECT_OK(execute_dated_query("DROP KEYSPACE other", 0s));
 }
 
+TEST_F(DelayedTruncationTest, DiscardsNothingAfterItsKeyspaceWasDroppedAndCreatedAgain) {
+  const std::string_view creation =
+      "CREATE KEYSPACE simulation WITH replication = "
+      "{'class': 'SimpleStrategy', 'replication_factor': 3}";
+  for (const std::string_view text : std::initializer_list<std::string_view>{
+           kTruncation, "DROP TABLE simulation.t", "ALTER TABLE simulation.t DROP value"}) {
+    send_delayed_statement(text, 0s, 4s);
+    ASSERT_OK(execute_dated_query("DROP KEYSPACE simulation", 0s));
+    ASSERT_EQ(write_after_statements({creation, kCreateTable}, std::nullopt), 1U) << text;
+    simulation.heal_network();
+  }
+}
+
+// An expected failure: see journal/bug-late-schema-statement.md.
+TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesAfterARepetitionWithoutAnEffect) {
+  const std::string_view drop = "DROP TABLE IF EXISTS simulation.t";
+  ASSERT_OK(execute_dated_query(drop, 0s));
+  send_delayed_statement(drop, 0s, 4s);
+  ASSERT_OK(execute_dated_query(drop, 0s));
+  ASSERT_OK(execute_dated_query(kCreateTable, std::nullopt));
+  ASSERT_OK(execute_query(1, kInsertRow));
+  simulation.run_for(10s);
+  const bool has_table = execute_query(1, kSelectRow).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_table), "has_table");
+}
+
 TEST_F(DelayedTruncationTest, EarlierStatementOfAFastClockHidesNoRepetition) {
   ASSERT_OK(execute_dated_query(kTruncation, 1min));
   send_delayed_statement(kTruncation, 0s, 800ms);
