@@ -27,6 +27,8 @@ results are equal, since a read that has a part of a concurrent batch is followe
 
 **Failed attempts.** A repair that called a coordinator's read at `ALL` copied rows of many megabytes at once, and overflowed the commit log queue.
 One that fetched the pages whole, and not by their hashes, transferred 29% of a partition of which 1% differed.
+A core remembered only one partition with a version above 4 MiB. An independent model that reviewed this fix found that concurrent reads of 24 such partitions repeated
+the large reads for each page, and timed out. A core now remembers up to 1,024, each for one second.
 
 **Cost.** Such a read transfers up to 7.5 MiB more from each replica, and a core runs few of them at a time. A repair compares the first 256 KiB of a large, differing partition twice.
 

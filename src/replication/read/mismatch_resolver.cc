@@ -15,6 +15,7 @@ constexpr int kMaxAlternativeReadCount = 21;
 // Fits the smallest commit log segment.
 constexpr size_t kRepairPartBytes = 16_KiB;
 constexpr Duration kOversizedRetryInterval = 1s;
+constexpr size_t kMaxOversizedPartitionCount = 1024;
 
 std::vector<const ReadResult*> list_versions(std::span<const std::optional<ReadResult>> results) {
   std::vector<const ReadResult*> versions;
@@ -280,20 +281,24 @@ Task<Result<bool>> MismatchResolver::repair_whole_partition(ReadResult& reconcil
 // Each read starts at the beginning, because two pages could hold a part of a concurrent batch.
 Task<Result<Semaphore::Permit>> MismatchResolver::read_large_versions(const ReadCommand& command,
                                                                       ReplicaResults& results) {
-  auto& oversized = repairer_.oversized_partition_;
+  auto& oversized = repairer_.oversized_partitions_;
+  const auto is_same_partition = [&](const ReadRepairer::OversizedPartition& partition) {
+    return partition.table_id == command.key.table_id && partition.token == command.key.token;
+  };
   Semaphore::Permit permit;
   for (ReadRequest request{command};;) {
     co_await yield_if_needed();
     const ReadResult merged = reconcile_results(command, command.slice, list_versions(results));
     if (!merged.has_more) co_return permit;
     if (!is_short_read(command, merged)) break;
-    if (request.command.byte_limit >= kMaxAtomicVersionBytes) {
-      oversized = {command.key.table_id, command.key.token,
-                   get_cached_time() + kOversizedRetryInterval};
-      break;
+    while (!oversized.empty() && oversized.front().retry_time <= get_cached_time()) {
+      oversized.pop_front();
     }
-    if (oversized.table_id == command.key.table_id && oversized.token == command.key.token &&
-        get_cached_time() < oversized.retry_time) {
+    if (std::ranges::any_of(oversized, is_same_partition)) break;
+    if (request.command.byte_limit >= kMaxAtomicVersionBytes) {
+      if (oversized.size() == kMaxOversizedPartitionCount) oversized.pop_front();
+      oversized.push_back(
+          {command.key.table_id, command.key.token, get_cached_time() + kOversizedRetryInterval});
       break;
     }
     request.command.byte_limit *= 2;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "replication/messages/repair_mutation.h"
 #include "replication/read/partition_round.h"
 #include "replication/read/read_planner.h"
@@ -51,13 +53,14 @@ class ReadRepairer {
   ReadRepairBudget budget_;
   // Bounds the sum of the byte limits of the reads above kMaxAtomicRepairBytes.
   Semaphore large_read_bytes_{kMaxAtomicVersionBytes};
-  // The last partition with a version above kMaxAtomicVersionBytes. Until `retry_time`, reads that
-  // page through its outdated data do not repeat the large reads.
-  struct {
+  // The partitions with a version above kMaxAtomicVersionBytes, oldest first. Until `retry_time`,
+  // reads that page through their outdated data do not repeat the large reads.
+  struct OversizedPartition {
     TableId table_id = 0;
     Token token = 0;
     MonotonicTime retry_time;
-  } oversized_partition_;
+  };
+  std::deque<OversizedPartition> oversized_partitions_;
 };
 
 }  // namespace widecore::replication
