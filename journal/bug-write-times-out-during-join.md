@@ -12,3 +12,15 @@ then waited for metadata that was newer than its own, and repeated the write wit
 **Cost.** None.
 
 **Test.** `JoinAvailabilityTest.WritesThatSpanTheAdmissionSucceed`.
+
+## The owning core lacked the admission
+
+**Found by** an independent model that tested nodes with several cores. A few writes failed with "this core does not know a joining node yet".
+
+**Cause.** Cores install metadata at different times. The core of the connection passed its newer replica map to the owning core, which refused to plan with an unknown node.
+
+**Fix.** The owning core first waits for the epoch of that map, until the deadline of the write.
+
+**Failed attempt.** Two simulated joins under load did not hit the window, so the test constructs the newer map.
+
+**Test.** `JoiningNodeTest.OwningCoreWaitsForTheEpochOfTheReplicaMap`.

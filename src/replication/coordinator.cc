@@ -38,6 +38,13 @@ struct Coordinator::Components {
                       : forwarder.forward_write(replica_map, mutation, request);
   }
 
+  // `replica_map` comes from a core with newer metadata, and may name a node that this one lacks.
+  Task<Result<>> write_after_epoch(const ReplicaMap& replica_map, Mutation mutation,
+                                   RequestOptions request, bool is_replica) {
+    co_await cluster.wait_for_epoch(replica_map.get_version(), request.deadline);
+    co_return co_await write_on_owning_core(replica_map, mutation, request, is_replica);
+  }
+
   // Returns the result of `start_request()`, which it calls once the table is no longer held.
   template <typename Function>
   std::invoke_result_t<Function> run_after_release(TableId table_id, MonotonicTime deadline,
@@ -140,6 +147,9 @@ Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutati
     return components_->write_on_owning_core(replica_map, mutation, options, is_replica);
   }
   return run_on_core(core, [=, owner = components_->components_by_core[core], &replica_map] {
+    if (replica_map.get_version() > owner->cluster.get_metadata()->get_epoch()) [[unlikely]] {
+      return owner->write_after_epoch(replica_map, mutation, options, is_replica);
+    }
     return owner->write_on_owning_core(replica_map, mutation, options, is_replica);
   });
 }

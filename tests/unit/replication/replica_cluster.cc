@@ -22,11 +22,7 @@ ReplicaCluster::ReplicaCluster(std::vector<NodeLayout> layout, ReplicationSettin
                                uint64_t seed, ReplicationOptions options)
     : simulation(seed), options_(options) {
   simulation.set_network_options({.min_latency = 20us, .max_latency = 60us});
-  for (const NodeLayout& node : layout) {
-    nodes_.push_back(
-        {simulation.add_machine({.core_count = node.core_count, .disk = {.sector_bytes = 512}}),
-         node.datacenter});
-  }
+  for (const NodeLayout& node : layout) create_node(node);
   for (size_t index = 0; index < nodes_.size(); ++index) start_node(index);
   wait_until_ready();
   simulation.run_task(get_machine(0), [&]() -> Task<> {
@@ -38,6 +34,17 @@ ReplicaCluster::ReplicaCluster(std::vector<NodeLayout> layout, ReplicationSettin
     get_value_or_abort(co_await service.change_schema(table));
     replica_map_ = service.get_metadata()->find_replica_map("test");
   });
+}
+
+void ReplicaCluster::add_node(const NodeLayout& layout) {
+  create_node(layout);
+  start_node(nodes_.size() - 1);
+}
+
+void ReplicaCluster::create_node(const NodeLayout& layout) {
+  nodes_.push_back(
+      {simulation.add_machine({.core_count = layout.core_count, .disk = {.sector_bytes = 512}}),
+       layout.datacenter});
 }
 
 void ReplicaCluster::start_node(size_t index) {

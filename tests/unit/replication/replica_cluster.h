@@ -50,6 +50,8 @@ class ReplicaCluster {
   bool is_replica(size_t node_index, Bytes key);
   CoreId get_owning_core(size_t node_index, Bytes key);
 
+  // Starts a further node, and does not wait for it.
+  void add_node(const NodeLayout& layout);
   void start_node(size_t index);
   void wait_until_ready();
   static RequestOptions make_options(ConsistencyLevel consistency) {
@@ -79,6 +81,7 @@ class ReplicaCluster {
   Simulation simulation;
 
  private:
+  void create_node(const NodeLayout& layout);
   Task<> run_node(Node& node);
 
   const ReplicationOptions options_;
