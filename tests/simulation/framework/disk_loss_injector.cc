@@ -52,8 +52,27 @@ void DiskLossInjector::refresh_old_disks() {
   if (!settings_.has_fault(FaultKind::disk_rollback)) return;
   for (size_t node = 0; node < settings_.core_counts.size(); ++node) {
     if (old_disks_.contains(node) && !random_.draw_bool(0.15)) continue;
-    old_disks_[node] = cluster_.get_machine(node).get_disk().take_snapshot();
+    copy_disk(node);
   }
+}
+
+void DiskLossInjector::copy_disk(size_t node) {
+  old_disks_[node] = {cluster_.get_machine(node).get_disk().take_snapshot(),
+                      cluster_.find_node_id(node)};
+}
+
+void DiskLossInjector::mark_copy_before_data_loss() {
+  const auto copy = old_disks_.find(affected_node_);
+  if (copy != old_disks_.end()) copy->second.precedes_data_loss = true;
+}
+
+// A removed node that loses its data joins as another member. A copy from before that is the disk
+// of the removed member, which must not start, and no earlier state of the new one.
+bool DiskLossInjector::may_copy_have_former_identity() const {
+  const DiskCopy& copy = old_disks_.at(affected_node_);
+  const std::set<NodeId> removed_ids = cluster_.list_removed_ids(affected_node_);
+  return copy.precedes_data_loss &&
+         (copy.node_id ? removed_ids.contains(*copy.node_id) : !removed_ids.empty());
 }
 
 bool DiskLossInjector::can_affect_other_nodes() const {
@@ -89,6 +108,7 @@ Result<> DiskLossInjector::wipe_disk() {
   last_loss_time_ = simulation_.get_elapsed_time();
   get_affected_machine().cut_power();
   get_affected_machine().get_disk().wipe_contents();
+  mark_copy_before_data_loss();
   if (has_stalled_writes) {
     cluster_.start_node(affected_node_);
     simulation_.run_for(settings_.request_timeout);
@@ -122,6 +142,7 @@ Result<> DiskLossInjector::start_stalled_writes() {
 void DiskLossInjector::corrupt_disk() {
   last_loss_time_ = simulation_.get_elapsed_time();
   may_have_undetected_corruption_ = true;
+  mark_copy_before_data_loss();
   corrupt_random_byte(affected_node_, [](std::string_view) { return true; });
   if (random_.draw_bool(0.5)) return;
   get_affected_machine().cut_power();
@@ -141,7 +162,11 @@ Result<> DiskLossInjector::roll_back_recent_writes() {
       return node == affected_node_ || cluster_.is_witness(node) || cluster_.is_non_member(node);
     });
   }));
-  machine.get_disk().restore_snapshot(old_disks_.at(affected_node_));
+  if (may_copy_have_former_identity()) {
+    log_info("node{} keeps its disk, because the copy precedes its removal", affected_node_);
+    copy_disk(affected_node_);
+  }
+  machine.get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
   cluster_.start_node(affected_node_);
   return wait_until("verification after a rollback", [this] {
     return cluster_.is_verified(affected_node_) || cluster_.is_non_member(affected_node_);
@@ -171,7 +196,7 @@ Result<> DiskLossInjector::roll_back_observed_writes() {
   simulation_.run_for(kObservationDelay);
   last_loss_time_ = simulation_.get_elapsed_time();
   get_affected_machine().cut_power();
-  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_));
+  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
   for (const size_t node : cluster_.list_active_nodes()) {
     if (node == affected_node_ || random_.draw_bool(0.4)) continue;
     cluster_.get_machine(node).cut_power();
@@ -198,7 +223,7 @@ Result<> DiskLossInjector::roll_back_without_running_witness() {
     lagging_machine.cut_power();
   } else {
     // The copy then names the absent process as a witness.
-    old_disks_[affected_node_] = get_affected_machine().get_disk().take_snapshot();
+    copy_disk(affected_node_);
     absence == pause ? lagging_machine.pause_process() : cluster_.isolate_node(lagging_node);
     simulation_.run_for(kWitnessAbsenceDuration);
   }
@@ -213,7 +238,7 @@ Result<> DiskLossInjector::roll_back_without_running_witness() {
   }
   lagging_machine.resume_process();
   cluster_.end_isolations();
-  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_));
+  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
   for (const size_t node : {affected_node_, lagging_node}) cluster_.start_node(node);
   // Without the delay, a holder can start at the same time as the old disk.
   if (absence != power_loss || random_.draw_bool(0.5))

@@ -35,8 +35,18 @@ class DiskLossInjector {
   std::optional<Duration> get_last_loss_time() const { return last_loss_time_; }
 
  private:
+  struct DiskCopy {
+    SimulatedDisk::Snapshot snapshot;
+    std::optional<NodeId> node_id;  // Unknown if the node was not running.
+    // The disk has been wiped or corrupted since, so the node may have asked for admission.
+    bool precedes_data_loss = false;
+  };
+
   SimulatedMachine& get_affected_machine() { return cluster_.get_machine(affected_node_); }
   bool can_affect_other_nodes() const;
+  void copy_disk(size_t node);
+  void mark_copy_before_data_loss();
+  bool may_copy_have_former_identity() const;
   Result<> wipe_disk();
   Result<> start_stalled_writes();
   void corrupt_disk();
@@ -61,8 +71,8 @@ class DiskLossInjector {
   Simulation& simulation_;
   Random& random_;
 
-  size_t affected_node_;  // The only node that may lack data between two rounds.
-  std::map<size_t, SimulatedDisk::Snapshot> old_disks_;  // By node.
+  size_t affected_node_;                  // The only node that may lack data between two rounds.
+  std::map<size_t, DiskCopy> old_disks_;  // By node.
   std::optional<Duration> last_loss_time_;
   bool has_corrupted_disk_ = false;
   bool is_clone_running_ = false;

@@ -243,7 +243,7 @@ bool TestCluster::is_witness(size_t index) const {
   return find_started_services(index) != nullptr && !members_[index].is_terminating;
 }
 
-bool TestCluster::is_non_member(size_t index) const {
+const cluster::ClusterMetadata* TestCluster::find_newest_metadata() const {
   const cluster::ClusterMetadata* newest = nullptr;
   for (size_t node = 0; node < members_.size(); ++node) {
     const server::CoreServices* services = find_started_services(node);
@@ -251,7 +251,28 @@ bool TestCluster::is_non_member(size_t index) const {
     const cluster::ClusterMetadata& metadata = *services->cluster->get_metadata();
     if (newest == nullptr || metadata.get_epoch() > newest->get_epoch()) newest = &metadata;
   }
+  return newest;
+}
+
+bool TestCluster::is_non_member(size_t index) const {
+  const cluster::ClusterMetadata* newest = find_newest_metadata();
   return newest != nullptr && find_participant(*newest, index) == nullptr;
+}
+
+std::set<NodeId> TestCluster::list_removed_ids(size_t index) const {
+  const cluster::ClusterMetadata* newest = find_newest_metadata();
+  if (newest == nullptr) return {};
+  std::set<NodeId> ids;
+  for (const cluster::NodeInfo& node : newest->get_nodes()) {
+    if (!node.is_participant() && is_same_node(node, index)) ids.insert(node.id);
+  }
+  return ids;
+}
+
+std::optional<NodeId> TestCluster::find_node_id(size_t index) const {
+  const server::CoreServices* services = find_started_services(index);
+  if (services == nullptr) return std::nullopt;
+  return services->cluster->get_metadata()->get_local_node_id();
 }
 
 bool TestCluster::is_up_everywhere(size_t index) const {

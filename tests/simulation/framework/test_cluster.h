@@ -64,6 +64,10 @@ class TestCluster {
   bool is_witness(size_t index) const;
   // The newest metadata of any node does not list it: it waits for admission, or was removed.
   bool is_non_member(size_t index) const;
+  // Its ids that the newest metadata lists as removed, or as being removed.
+  std::set<NodeId> list_removed_ids(size_t index) const;
+  // The id of its running process, once that has started its services.
+  std::optional<NodeId> find_node_id(size_t index) const;
   // All serving nodes consider it up.
   bool is_up_everywhere(size_t index) const;
   // Verified by its witnesses.
@@ -102,6 +106,7 @@ class TestCluster {
   size_t declare_node();
   // Null unless the node has started its recovery service.
   const server::CoreServices* find_started_services(size_t index) const;
+  const cluster::ClusterMetadata* find_newest_metadata() const;
   const cluster::NodeInfo* find_participant(const cluster::ClusterMetadata& metadata,
                                             size_t index) const;
   server::Configuration make_configuration(size_t index) const;
