@@ -23,9 +23,6 @@
 **Fix.** A node remembers the last time on which its own clock and the majority agreed. If a peer does not answer while another does, its reading is discarded if it differs from that time, and the peer is down or outvoted.
 Discarding every stopped peer's reading was rejected: a cut-off minority would then accept a common step of its clocks.
 
-**Limit.** A cut-off group cannot tell whether the clocks that left it became wrong or correct. If all were wrong and only the others were corrected, it accepts its own again until the partition ends.
+That rule [mistook a correction for a wrong step](bug-corrected-clocks-lose-votes.md), and did not apply to a restarted node.
 
-**Open.** An independent model that tested clocks restarted a node with a correct clock beside the wrong majority. It has no agreed time, so it keeps their readings after they stop, and refuses writes until they return or it restarts again.
-Discarding them was rejected: a restarted node with a wrong clock would then accept it from one such peer when the correct majority is cut off.
-
-**Tests.** `StaleClockReadingTest.*`; expected failure: `RestartedClockReadingTest.KnownIssue*`.
+**Tests.** `StaleClockReadingTest.*`.

@@ -26,7 +26,7 @@ A reading says whether its clock is verified; that of an earlier release counts 
 
 **Cost.** If at most half of the nodes start and reach no running one, they refuse writes until more start, or until `accept-data-loss` on one of them.
 
-**Still open.** That includes a datacenter with all replicas of a keyspace, which passes `check-ready` meanwhile; an independent model that tested this fix found it.
+**Still open.** That includes a datacenter with all replicas of a keyspace, which now fails `check-ready` meanwhile; an independent model that tested this fix found it.
 Its nodes cannot distinguish a run with correct clocks from one in which they share a slow time server while the other half runs behind a partition. In the second, their writes would lose to earlier ones.
 
 **Tests.** `MinorityClockTest.*`, whose `KnownIssue` test is an expected failure.

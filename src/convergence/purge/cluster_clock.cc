@@ -15,6 +15,7 @@ constexpr RecordFormat kStateFormat{"WCCLOCKS", 1};
 constexpr size_t kMaxPeerCount = 48;
 // With fewer readings, a peer that is down and has never answered is asked at each step check.
 constexpr size_t kMinReadingCount = 4;
+constexpr size_t kMaxAcceptedOffsetCount = 16;
 // This also bounds the error of a reading.
 constexpr Duration kCallTimeout = 500ms;
 constexpr Duration kStepCheckInterval = 1s;
@@ -22,12 +23,13 @@ constexpr Duration kSavePollInterval = 10ms;
 constexpr Duration kMinStep = 250ms;
 constexpr Duration kMaxMeasurementInterval = 30s;
 
-// Both times count from the Unix epoch.
+// All times count from the Unix epoch.
 struct ClockReading {
   Duration wall_time{};
   std::optional<Duration> confirmed_time;
-  bool is_verified = true;  // Whether the node dates writes by `wall_time`.
-  WIDECORE_FIELDS(wall_time, confirmed_time, is_verified)
+  bool is_verified = true;               // Whether the node dates writes by `wall_time`.
+  std::vector<Duration> accepted_times;  // See ClusterClock::accepted_offsets_.
+  WIDECORE_FIELDS(wall_time, confirmed_time, is_verified, accepted_times)
 };
 
 struct ClockRequest {
@@ -73,13 +75,6 @@ std::vector<NodeId> select_peers(const cluster::ClusterService& cluster) {
   return peers;
 }
 
-// Lower bounds of a peer's clocks, minus the local monotonic clock.
-struct PeerOffsets {
-  Duration wall{};
-  std::optional<Duration> confirmed;
-  bool is_verified = true;
-};
-
 template <typename Request>
 Task<Result<typename Request::Response>> call_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
   const MonotonicTime deadline = get_monotonic_time() + kCallTimeout;
@@ -117,6 +112,8 @@ Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpo
                       .is_verified = reading->is_verified};
   if (reading->confirmed_time)
     offsets.confirmed = subtract_monotonic_time(*reading->confirmed_time);
+  std::ranges::transform(reading->accepted_times, std::back_inserter(offsets.accepted),
+                         subtract_monotonic_time);
   co_return offsets;
 }
 
@@ -152,6 +149,9 @@ Task<Result<>> ClusterClock::load_state(WallSeconds min_write_time) {
           reading.confirmed_time =
               get_monotonic_time().time_since_epoch() + confirmed_clock_.get_offset();
         }
+        for (const Duration offset : accepted_offsets_) {
+          reading.accepted_times.push_back(get_monotonic_time().time_since_epoch() + offset);
+        }
         co_return reading;
       });
   co_return {};
@@ -176,7 +176,7 @@ WallSeconds ClusterClock::get_median_seconds() {
 Task<> ClusterClock::reset_offsets() {
   confirmed_clock_.reset_offsets();
   peer_offsets_.clear();
-  accepted_offset_.reset();
+  accepted_offsets_.clear();
   co_await publish_estimate();
 }
 
@@ -192,8 +192,7 @@ Task<> ClusterClock::measure_first_peer(NodeId peer) {
   const Result<PeerOffsets> offsets =
       co_await measure_peer(rpc_, cluster_.get_metadata()->get_node(peer).get_endpoint());
   if (!offsets) co_return;
-  peer_offsets_[peer] = offsets->wall;
-  is_peer_verified_[peer] = offsets->is_verified;
+  record_reading(peer, *offsets);
   co_await publish_estimate();
 }
 
@@ -246,8 +245,7 @@ Task<bool> ClusterClock::measure_peers() {
   std::optional<Duration> confirmed_offset;
   for (size_t index = 0; index < peers.size(); ++index) {
     if (!outcomes[index]) continue;
-    peer_offsets_[peers[index]] = outcomes[index]->wall;
-    is_peer_verified_[peers[index]] = outcomes[index]->is_verified;
+    record_reading(peers[index], *outcomes[index]);
     confirmed_offset = std::max(confirmed_offset, outcomes[index]->confirmed);
   }
   const bool had_confirmed_time = std::exchange(has_confirmed_time_, true);
@@ -265,11 +263,26 @@ Task<bool> ClusterClock::measure_peers() {
   });
 }
 
-// A step of the local clock alone leaves `accepted_offset_` unchanged, so it discards no reading. A
-// reading that is in the majority survives a lost response while its peer is up.
+// A peer with the same clock has accepted what this node would have without its restart.
+void ClusterClock::record_reading(NodeId peer, const PeerOffsets& offsets) {
+  peer_offsets_[peer] = offsets.wall;
+  is_peer_verified_[peer] = offsets.is_verified;
+  if (needs_peer_clock_ && !offsets.accepted.empty() &&
+      (accepted_offsets_.empty() || agrees_with_local_clock(offsets.wall))) {
+    accepted_offsets_ = offsets.accepted;
+  }
+}
+
+bool ClusterClock::agrees_with_local_clock(Duration peer_offset) const {
+  const Duration offset = measure_wall_offset();
+  return offset >= peer_offset - margin_ && offset <= peer_offset + kCallTimeout + margin_;
+}
+
+// A step of the local clock alone leaves `accepted_offsets_` unchanged, so it discards no reading.
+// A reading that is in the majority survives a lost response while its peer is up.
 bool ClusterClock::is_obsolete_reading(NodeId peer, Duration offset) const {
-  return accepted_offset_ &&
-         std::chrono::abs(offset - *accepted_offset_) > margin_ + kCallTimeout &&
+  return !accepted_offsets_.empty() &&
+         std::chrono::abs(offset - accepted_offsets_.back()) > margin_ + kCallTimeout &&
          (!cluster_.is_node_up(peer) || !estimate_.is_current_offset(offset));
 }
 
@@ -297,12 +310,33 @@ ClockEstimate::Majority ClusterClock::compute_majority() {
 bool ClusterClock::can_verify_local_clock() const {
   size_t agreeing_count = 1;
   for (const auto& [peer, offset] : peer_offsets_) {
-    if (local_offset_ < offset - margin_ || local_offset_ > offset + kCallTimeout + margin_)
-      continue;
+    if (!agrees_with_local_clock(offset)) continue;
     if (is_peer_verified_.at(peer)) return true;
     ++agreeing_count;
   }
   return 2 * agreeing_count > select_peers(cluster_).size() + 1;
+}
+
+// The majority's time is accepted if the local clock agrees with it, or if it was accepted before.
+// Such a return is a correction, so the times that were accepted since are removed.
+void ClusterClock::update_accepted_offsets() {
+  const auto is_current = [&](Duration offset) { return estimate_.is_current_offset(offset); };
+  const bool is_local_clock_current = is_current(local_offset_);
+  if (!is_local_clock_current &&
+      (accepted_offsets_.empty() || is_current(accepted_offsets_.back()))) {
+    return;
+  }
+  // After a restart of all nodes, only the confirmed time remains of their earlier runs.
+  if (accepted_offsets_.empty()) {
+    accepted_offsets_.push_back(
+        subtract_monotonic_time(confirmed_clock_.get_state().confirmed_time));
+  }
+  const auto match = std::ranges::find_if(accepted_offsets_, is_current);
+  if (match != accepted_offsets_.end()) accepted_offsets_.erase(match + 1, accepted_offsets_.end());
+  if (is_local_clock_current) accepted_offsets_.push_back(estimate_.majority->max_offset);
+  if (accepted_offsets_.size() > kMaxAcceptedOffsetCount) {
+    accepted_offsets_.erase(accepted_offsets_.begin() + kMaxAcceptedOffsetCount / 2);
+  }
 }
 
 Task<> ClusterClock::publish_estimate() {
@@ -314,9 +348,7 @@ Task<> ClusterClock::publish_estimate() {
   if (!peer_offsets_.empty()) {
     if (needs_peer_clock_ && can_verify_local_clock()) needs_peer_clock_ = false;
     estimate_.majority = compute_majority();
-    if (!needs_peer_clock_ && estimate_.is_current_offset(local_offset_)) {
-      accepted_offset_ = estimate_.majority->max_offset;
-    }
+    if (!needs_peer_clock_) update_accepted_offsets();
     confirmed_offset = std::min(confirmed_offset, estimate_.majority->min_offset);
   }
   estimate_.confirmed_offset = confirmed_offset;

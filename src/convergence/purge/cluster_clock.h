@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/clock_estimate.h"
@@ -11,6 +12,14 @@
 #include "runtime/confirmed_clock.h"
 
 namespace widecore::convergence {
+
+// Lower bounds of a peer's clocks, minus the local monotonic clock.
+struct PeerOffsets {
+  Duration wall{};
+  std::optional<Duration> confirmed;
+  bool is_verified = true;
+  std::vector<Duration> accepted;  // See ClusterClock::accepted_offsets_.
+};
 
 // Compares the node's wall clock with those of its peers and with the time of its last run, as
 // docs/purging.md describes. One instance per node, used on core 0 only.
@@ -46,11 +55,15 @@ class ClusterClock {
   Task<> run_measurement_loop();
   // Returns false if one of the peers has never answered, and should be asked again soon.
   Task<bool> measure_peers();
+  void record_reading(NodeId peer, const PeerOffsets& offsets);
+  bool agrees_with_local_clock(Duration peer_offset) const;
   // Whether the last reading `offset` of `peer`, which has not answered, should lose its vote.
   bool is_obsolete_reading(NodeId peer, Duration offset) const;
   ClockEstimate::Majority compute_majority();
   // Whether the local clock agrees with a verified one, or with a majority of all compared members.
   bool can_verify_local_clock() const;
+  // Requires a verified local clock, and `estimate_.majority`.
+  void update_accepted_offsets();
   Task<> publish_estimate();
   Task<> save_state();
 
@@ -69,8 +82,9 @@ class ClusterClock {
   std::map<NodeId, Duration> peer_offsets_;
   std::map<NodeId, bool> is_peer_verified_;  // At its last reading.
   std::optional<Duration> agreed_offset_;    // Of the last majority without a tie.
-  // Of the last majority that agreed with the verified local clock.
-  std::optional<Duration> accepted_offset_;
+  // The times that the node has accepted as right, oldest first. The last one decides which
+  // readings of unreachable peers count.
+  std::vector<Duration> accepted_offsets_;
   ClockEstimate estimate_;
 };
 

@@ -82,6 +82,16 @@ Task<std::optional<std::string>> find_storage_problem(Node& node) {
   co_return std::nullopt;
 }
 
+std::optional<std::string> find_clock_problem(const convergence::PurgeGate& purge_gate) {
+  if (purge_gate.needs_peer_clock()) {
+    return "coordinates no writes until it has compared its clock with a peer's that is verified, "
+           "or with those of most nodes; if they will not return, run accept-data-loss";
+  }
+  if (purge_gate.check_local_clock()) return std::nullopt;
+  return "coordinates no writes, because its clock is not within purge_margin_s of a majority of "
+         "the nodes, which can include the last readings of unreachable ones";
+}
+
 Task<NodeHealth> assess_local_health(Node& node) {
   NodeHealth health;
   if (std::optional<std::string> reason = find_reason_for_not_serving(node)) {
@@ -116,14 +126,8 @@ Task<NodeHealth> assess_local_health(Node& node) {
     }
   }
   const convergence::PurgeGate& purge_gate = *node.get_services().purge_gate;
-  if (purge_gate.needs_peer_clock()) {
-    health.problems.emplace_back(
-        "coordinates no writes until it has compared its clock with a peer's that is verified, or "
-        "with those of most nodes; if they will not return, run accept-data-loss");
-  } else if (!purge_gate.check_local_clock()) {
-    health.problems.emplace_back(
-        "coordinates no writes, because its clock is not within purge_margin_s of a majority of "
-        "the nodes");
+  if (std::optional<std::string> problem = find_clock_problem(purge_gate)) {
+    health.problems.push_back(std::move(*problem));
   } else if (const int64_t lead =
                  int64_t{purge_gate.get_state().get_min_write_time()} - get_wall_seconds();
              lead > 0) {
@@ -218,6 +222,7 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
 
 Task<std::optional<std::string>> find_unreadiness_reason(Node& node) {
   if (std::optional<std::string> reason = find_reason_for_not_serving(node)) co_return reason;
+  if (auto problem = find_clock_problem(*node.get_services().purge_gate)) co_return problem;
   // The disks of a cluster fill together, and clients still need contact points for their reads.
   if (std::ranges::none_of(co_await list_store_statistics(node),
                            &storage::StoreStatistics::has_log_error)) {

@@ -21,8 +21,8 @@ struct HealthReport {
 // Both run on core 0. Call the first once, after the node has joined its cluster.
 void register_health_handler(Node& node);
 Task<HealthReport> assess_health(Node& node);
-// Returns text such as "is starting", unless the node answers for all of its ranges and its commit
-// log has no I/O error. A node with a full disk is ready.
+// Returns text such as "is starting", unless the node answers for all of its ranges, its clock
+// may date writes, and its commit log has no I/O error. A node with a full disk is ready.
 Task<std::optional<std::string>> find_unreadiness_reason(Node& node);
 
 }  // namespace widecore::server

@@ -224,12 +224,12 @@ AdminCommand make_status_command() {
 }
 
 AdminCommand make_check_ready_command() {
-  return {
-      .name = "check-ready",
-      .description =
-          "Fail unless this node serves clients, and has all of its data and a working commit log",
-      .execute = execute_check_ready,
-      .format_result = [](const Json&) { return std::string("The node is ready.\n"); }};
+  return {.name = "check-ready",
+          .description =
+              "Fail unless this node serves clients, and has all of its data, a verified clock and "
+              "a working commit log",
+          .execute = execute_check_ready,
+          .format_result = [](const Json&) { return std::string("The node is ready.\n"); }};
 }
 
 AdminCommand make_check_safe_to_stop_command() {

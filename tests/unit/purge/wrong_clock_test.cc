@@ -351,6 +351,12 @@ class MinorityClockTest : public testing::Test {
       return cluster.get_first_core(node).purge_gate->check_local_clock();
     });
   }
+  std::string get_unreadiness_reason(size_t node) {
+    return simulation
+        .run_task(cluster.get_machine(node),
+                  [&] { return server::find_unreadiness_reason(cluster.get_node(node)); })
+        .value_or("");
+  }
 
   Simulation simulation{1};
   const simulation::Settings settings{.core_counts = {1, 1, 1, 1, 1},
@@ -378,6 +384,18 @@ TEST_F(MinorityClockTest, KnownIssueNodesThatStartTogetherWithCorrectClocksRefus
   EXPECT_OK(check_clock(0));
 }
 
+TEST_F(MinorityClockTest, NodeThatDatesNoWriteIsNotReady) {
+  cluster.get_machine(1).set_clock_skew(-1h);
+  restart_nodes({0}, -1h);
+  EXPECT_THAT(get_unreadiness_reason(0), HasSubstr("until it has compared its clock"));
+  EXPECT_THAT(get_unreadiness_reason(1), HasSubstr("purge_margin_s"));
+  restart_nodes({0, 1}, 0s);
+  EXPECT_THAT(get_unreadiness_reason(0), HasSubstr("until it has compared its clock"));
+  simulation.heal_network();
+  simulation.run_for(5s);
+  for (const size_t node : {0, 1}) EXPECT_THAT(get_unreadiness_reason(node), IsEmpty());
+}
+
 TEST_F(MinorityClockTest, RunningPeerConfirmsARestartedNode) {
   for (const size_t node : {0, 1, 0}) {
     restart_nodes({node}, 0s);
@@ -391,12 +409,20 @@ class StaleClockReadingTest : public MinorityClockTest {
     cluster.start_all_nodes();
     simulation.run_for(45s);
   }
-  void step_clocks(std::initializer_list<size_t> nodes) {
-    for (const size_t node : nodes) cluster.get_machine(node).set_clock_skew(1h);
+  void step_clocks(std::initializer_list<size_t> nodes, Duration clock_error = 1h) {
+    for (const size_t node : nodes) cluster.get_machine(node).set_clock_skew(clock_error);
     simulation.run_for(35s);
   }
   void kill_nodes(std::initializer_list<size_t> nodes) {
     for (const size_t node : nodes) cluster.get_machine(node).kill_process();
+  }
+  // Returns how many of the uncorrected nodes 0 and 1 then date writes.
+  size_t correct_and_stop_majority() {
+    step_clocks({2, 3, 4}, 0s);
+    for (const size_t node : {0, 1}) EXPECT_FALSE(check_clock(node));
+    kill_nodes({2, 3, 4});
+    simulation.run_for(35s);
+    return size_t{check_clock(0).has_value()} + size_t{check_clock(1).has_value()};
   }
 };
 
@@ -408,33 +434,79 @@ TEST_F(StaleClockReadingTest, StoppedMajorityWithSteppedClocksOutvotesNoNode) {
   for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
 }
 
-// Nodes 0 and 1 see the same relative steps as in the previous test.
-TEST_F(StaleClockReadingTest, KnownIssueUncorrectedClocksAreAcceptedAfterTheCorrectedOnesStop) {
+TEST_F(StaleClockReadingTest, StoppedMajorityWithCorrectedClocksOutvotesTheOthers) {
   step_clocks({0, 1, 2, 3, 4});
-  for (const size_t node : {2, 3, 4}) cluster.get_machine(node).set_clock_skew(0s);
-  simulation.run_for(35s);
-  EXPECT_FALSE(check_clock(0));
+  EXPECT_EQ(correct_and_stop_majority(), 0U);
+  EXPECT_THAT(get_unreadiness_reason(0), HasSubstr("unreachable"));
+  step_clocks({0}, 0s);
+  EXPECT_OK(check_clock(0));
+  EXPECT_FALSE(check_clock(1));
+}
+
+TEST_F(StaleClockReadingTest, CorrectionIsRecognizedAfterManyStepsWithinTheMargin) {
+  for (int step_count = 1; step_count <= 20; ++step_count) {
+    step_clocks({0, 1, 2, 3, 4}, step_count * -200s);
+  }
+  EXPECT_EQ(correct_and_stop_majority(), 0U);
+}
+
+TEST_F(StaleClockReadingTest, CorrectionIsRecognizedAfterARollingRestartWithWrongClocks) {
+  for (const size_t node : {0, 1, 2, 3, 4}) restart_nodes({node}, -1h);
+  EXPECT_EQ(correct_and_stop_majority(), 0U);
+}
+
+TEST_F(StaleClockReadingTest, CorrectionIsRecognizedAfterARestartOfAllNodesWithWrongClocks) {
+  restart_nodes({0, 1, 2, 3, 4}, 1h);
+  EXPECT_EQ(correct_and_stop_majority(), 0U);
+}
+
+TEST_F(StaleClockReadingTest, StoppedMajorityThatRepeatsACorrectedStepOutvotesNoNode) {
+  step_clocks({0, 1, 2, 3, 4});
+  step_clocks({0, 1, 2, 3, 4}, 0s);
+  step_clocks({2, 3, 4});
   kill_nodes({2, 3, 4});
   simulation.run_for(35s);
-  const bool is_accepted = check_clock(0).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+  for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
+}
+
+class InitiallyWrongClockTest : public StaleClockReadingTest {
+ protected:
+  void SetUp() override {
+    step_clocks({0, 1, 2, 3, 4}, -1h);
+    StaleClockReadingTest::SetUp();
+  }
+};
+
+// This is the run of StoppedMajorityWithSteppedClocksOutvotesNoNode, an hour later in real time.
+TEST_F(InitiallyWrongClockTest, KnownIssueUncorrectedClocksAreAcceptedAfterTheCorrectedOnesStop) {
+  const size_t accepted_count = correct_and_stop_majority();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accepted_count, 0U), "accepted_count");
 }
 
 class RestartedClockReadingTest : public StaleClockReadingTest {};
 
-// A node discards no reading until its clock has agreed with a majority since its start.
-TEST_F(RestartedClockReadingTest, KnownIssueStoppedMajorityOutvotesARestartedNode) {
+TEST_F(RestartedClockReadingTest, StoppedMajorityWithSteppedClocksOutvotesNoRestartedNode) {
   step_clocks({2, 3, 4});
   restart_nodes({0}, 0s);
+  EXPECT_FALSE(check_clock(0));
   kill_nodes({2, 3, 4});
   simulation.run_for(65s);
-  EXPECT_OK(check_clock(1));
-  const bool is_accepted = check_clock(0).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
-  cluster.get_machine(0).kill_process();
-  cluster.start_node(0);
-  simulation.run_for(30s);
-  EXPECT_OK(check_clock(0));
+  for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
+}
+
+TEST_F(RestartedClockReadingTest, PeerWithTheSameWrongClockConfirmsNoRestartedNode) {
+  step_clocks({1});
+  restart_nodes({0}, 1h);
+  kill_nodes({2, 3, 4});
+  simulation.run_for(65s);
+  for (const size_t node : {0, 1}) EXPECT_FALSE(check_clock(node));
+}
+
+TEST_F(RestartedClockReadingTest, StoppedMajorityWithCorrectedClocksOutvotesARestartedNode) {
+  step_clocks({0, 1, 2, 3, 4});
+  step_clocks({2, 3, 4}, 0s);
+  restart_nodes({0}, 1h);
+  EXPECT_EQ(correct_and_stop_majority(), 0U);
 }
 
 TEST_F(StaleClockReadingTest, StoppedMinorityConfirmsNoLaterStep) {
