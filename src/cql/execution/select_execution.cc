@@ -381,13 +381,19 @@ Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
 
 Task<Result<>> SelectExecution::continue_partition(bool is_page_start) {
   ByteBuffer unread_ranges;
+  uint32_t byte_limit = kContinuationByteLimit;
   while (page_->needs_partition_rows()) {
     unread_ranges.clear();
     intersect_ranges(ranges_, get_unread_range(page_->get_slice({}), page_->get_boundary()),
                      unread_ranges);
     command = make_command(command.key.bytes, page_->get_slice(unread_ranges));
-    if (!std::exchange(is_page_start, false)) command.byte_limit = kContinuationByteLimit;
+    if (!std::exchange(is_page_start, false)) command.byte_limit = byte_limit;
     CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command, response_.trace));
+    // Each result repeats the static cells, and up to kDefaultByteLimit they count against its
+    // limit.
+    byte_limit = kContinuationByteLimit +
+                 std::min<size_t>(parse_partition(result.partition).header.static_cells.size(),
+                                  kDefaultByteLimit);
     CO_RETURN_IF_ERROR(co_await consume_result(result));
     end_page_if_slow();
     if (!try_reserve_result_memory()) [[unlikely]]

@@ -285,6 +285,22 @@ TEST_F(SelectTest, SortedPartitionsNeedMemoryOnlyForTheLimit) {
   expect_invalid({query, query + " LIMIT 16"});
 }
 
+TEST_F(SelectTest, StaticValuesDoNotReduceAReadToOneRow) {
+  execute_statements({"CREATE TABLE profiles (k int, c int, s text STATIC, PRIMARY KEY (k, c))"});
+  // One read covers 256 KiB, so the rows of the partition need further ones.
+  execute_statements(
+      {fmt::format("UPDATE profiles SET s = '{}' WHERE k = 1", std::string(255_KiB, 'x'))});
+  for (int row = 0; row < 500; ++row) {
+    execute_statements({fmt::format("INSERT INTO profiles (k, c) VALUES (1, {})", row)});
+  }
+  const double earlier_read_count = read_metric("widecore_coordinator_reads_total");
+  EXPECT_EQ(fetch_page("SELECT count(*) FROM profiles WHERE k = 1", {}).rows,
+            std::vector<std::string>{"500"});
+  const double read_count = read_metric("widecore_coordinator_reads_total") - earlier_read_count;
+  EXPECT_GE(read_count, 2);
+  EXPECT_LE(read_count, 3);
+}
+
 TEST_F(SelectTest, LiteralOperandKeepsTheDigitsThatADoubleLacks) {
   EXPECT_EQ(select_rows(
                 "SELECT (decimal)1.50 + 12345678901234567.89, (1.000000000000000001) + (varint)v, "
