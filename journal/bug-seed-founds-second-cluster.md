@@ -52,6 +52,20 @@ The test found a second cause: a seed recorded its contacts only after it had lo
 
 **Fix.** Members also resolve the names while a member is down or suspected, and no seed is up and unsuspected. Waiting for the down mark could outlast the founding delay. A node records contacts before it listens.
 
-**Limits.** Names are resolved once a second, and less often if that is slow. A seed on a loopback address waits only 0.6 s. Seeds that share a range then wait for each other, until `accept-data-loss`.
+**Limits.** Names are resolved once a second. A seed on a loopback address waits only 0.6 s. Seeds that share a range then wait for each other, until `accept-data-loss`.
 
 **Tests.** `TakeoverTest.AllSeedsWithEmptyDisksRejoinAtNewAddresses*`.
+
+## Slow name resolution
+
+**Found by** an independent model that tested the fix above, in three forms:
+
+- With 0.6 s for each name, empty seeds founded a second cluster although members had connected. A member resolved its seeds before it answered, and the timeout of 1 s counted as "no member".
+- After one resolver timeout, members resolved the names only every 50 s, even long after the name server had recovered. Moved seeds then founded a cluster.
+- An unreachable name server blocked the auxiliary thread, and with it TLS handshakes and logins, for 20 s.
+
+**Fix.** Name resolution has its own thread, so the delay that protected the auxiliary thread is gone. A known `host_id` needs no resolution. A seed waits 10 s for an answer, and founds no cluster while a connected node owes one.
+
+**Cost.** One thread. A node that connects to a new cluster's seed and then loses power delays the founding by up to 10 s.
+
+**Tests.** `TakeoverTest.*SlowNameResolution`, `TakeoverTest.*AfterAnEarlierResolverTimeout`, `test_blocked_name_resolution_delays_no_request`.

@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSeedPeriod = 1s;
 constexpr Duration kSeedConnectionPeriod = 100ms;
-// Name resolution blocks the auxiliary thread, of whose time it gets at most one part in this many.
-constexpr int kResolutionTimeFactor = 10;
 
 }  // namespace
 
@@ -251,13 +249,11 @@ Task<bool> AddressTracker::is_running_elsewhere(NodeId id, SocketAddress address
 
 // Two nodes that have both moved can find each other only by name.
 Task<> AddressTracker::run_seed_loop() {
-  for (Duration delay = kSeedPeriod;;) {
-    co_await sleep_for(delay);
+  while (true) {
+    co_await sleep_for(kSeedPeriod);
     if (!needs_seeds()) continue;
-    const MonotonicTime start_time = get_monotonic_time();
     const std::vector<SocketAddress> seeds =
         co_await resolve_seeds(options_, transport_.get_local_address().port);
-    delay = std::max(kSeedPeriod, kResolutionTimeFactor * (get_monotonic_time() - start_time));
     for (const SocketAddress& seed : seeds) {
       const NodeInfo* node = replica_.get_topology().find_node_by_address(seed);
       if (node == nullptr || !failure_detector_.is_node_up(node->id)) request_exchange({seed});

@@ -8,6 +8,8 @@ namespace widecore::cluster {
 namespace {
 
 constexpr Duration kDiscoveryTimeout = 1s;
+// A member resolves the names of its seeds before it recognizes a requester.
+constexpr Duration kRecognitionTimeout = 10s;
 constexpr Duration kJoinTimeout = 10s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
@@ -72,12 +74,12 @@ ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity i
 Task<ClusterFormation::Recognition> ClusterFormation::recognize_requester(
     const DiscoveryRequest& request) const {
   if (request.seeds.empty() || find_topology_() == nullptr) co_return Recognition::unknown;
+  if (request.host_id && find_topology_()->find_node_by_host_id(*request.host_id) != nullptr) {
+    co_return Recognition::known;
+  }
   const std::vector<SocketAddress> seeds =
       co_await resolve_seeds(options_, transport_.get_local_address().port);
   const Topology& topology = *find_topology_();
-  if (request.host_id && topology.find_node_by_host_id(*request.host_id) != nullptr) {
-    co_return Recognition::known;
-  }
   const bool has_local_seeds = std::ranges::all_of(request.seeds, [&](const SocketAddress& seed) {
     const bool is_removed = topology.find_node_by_address(seed) == nullptr &&
                             std::ranges::count(topology.nodes, seed, &NodeInfo::address) != 0;
@@ -131,6 +133,7 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
       is_lowest_seed()
           ? !identity_.is_founding
           : !discovery.cluster_id && std::ranges::count(seeds_, local_node.address) != 0;
+  std::optional<SocketAddress> unresponsive_contact;
   if (discovery.voter_addresses.empty() && !discovery.unreachable_seed_error && asks_contacts) {
     DiscoveryRequest request{.seeds = seeds_, .host_id = options_.host_id};
     if (seeds_.empty()) request.seeds = {local_node.address};
@@ -139,6 +142,7 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
     if (contacted) {
       if (!discovery.cluster_id) discovery.cluster_id = contacted->cluster_id;
       discovery.voter_addresses = std::move(contacted->voter_addresses);
+      unresponsive_contact = contacted->unresponsive_peer;
     } else if (is_lowest_seed()) {
       co_return std::unexpected(std::move(contacted.error()));
     }
@@ -168,6 +172,12 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
         "dead member, set host_id to its id; to join as a new one, add that address to seeds; to "
         "found another cluster, run accept-data-loss on this node",
         format_socket_address(*ambiguous_contact_)));
+  } else if (unresponsive_contact && !progress_.is_takeover_forced()) {
+    progress_.report_takeover_wait(
+        fmt::format("this node has no data, and waits for an answer of {}, which has connected to "
+                    "it and may be a "
+                    "member; to found another cluster, run accept-data-loss on this node",
+                    format_socket_address(*unresponsive_contact)));
   } else if (!founding_time_ || get_monotonic_time() < *founding_time_) {
     report_wait("no seed is a member, so this node founds a cluster unless a member connects soon");
   } else {
@@ -181,8 +191,9 @@ Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster(
   std::erase(seeds, transport_.get_local_address());
   std::vector<Task<Result<DiscoveryResponse>>> calls;
   calls.reserve(seeds.size());
+  const Duration timeout = request.seeds.empty() ? kDiscoveryTimeout : kRecognitionTimeout;
   for (const SocketAddress& seed : seeds) {
-    calls.push_back(rpc_.call({seed, 0}, request, get_monotonic_time() + kDiscoveryTimeout));
+    calls.push_back(rpc_.call({seed, 0}, request, get_monotonic_time() + timeout));
   }
   auto responses = co_await when_all(std::move(calls));
   Discovery discovery{identity_.cluster_id};
@@ -193,6 +204,10 @@ Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster(
       auto error = make_error(response.error().code, "seed {}: {}", seed, response.error().message);
       if (is_refusal(error.error())) co_return error;
       discovery.unreachable_seed_error = error.error();
+      if (response.error().code == ErrorCode::timeout &&
+          rpc_.get_peer({seeds[index], 0}, rpc::Lane::control).is_connected()) {
+        discovery.unresponsive_peer = seeds[index];
+      }
     } else if (response->cluster_id) {
       // A replacement or a node with data founds no cluster, so the admission decides.
       if (!request.seeds.empty() && response->cluster_id != identity_.cluster_id &&

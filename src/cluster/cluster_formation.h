@@ -46,6 +46,8 @@ class ClusterFormation {
     std::optional<Uuid> cluster_id;
     std::vector<SocketAddress> voter_addresses;
     std::optional<Error> unreachable_seed_error;
+    // A peer that is connected, but has not answered in time.
+    std::optional<SocketAddress> unresponsive_peer;
   };
 
   Task<Result<std::optional<MetadataState>>> attempt_membership(const NodeInfo& local_node);

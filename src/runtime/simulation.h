@@ -104,6 +104,7 @@ struct NetworkOptions {
   Duration max_latency = 200us;
   double spike_probability = 0;
   Duration max_spike = 50ms;
+  Duration name_resolution_latency = 200us;
 };
 
 class Simulation {

@@ -193,9 +193,7 @@ Task<Result<SocketAddress>> resolve_address(std::string text, uint16_t default_p
   if (const Result<IpAddress> ip = parse_ip_address(parts.host)) {
     co_return SocketAddress{*ip, parts.port};
   }
-  NetworkDriver& driver = get_network_driver();
-  const std::optional<IpAddress> ip =
-      co_await run_on_auxiliary_thread([&] { return driver.resolve_name(parts.host); });
+  const std::optional<IpAddress> ip = co_await get_network_driver().resolve_name(parts.host);
   if (!ip) co_return make_error(ErrorCode::not_found, "cannot resolve host name '{}'", parts.host);
   co_return SocketAddress{*ip, parts.port};
 }

@@ -1,6 +1,7 @@
 """Nodes that restart at other IP addresses, as the pods of a StatefulSet do."""
 
 import dataclasses
+import fcntl
 import shutil
 import signal
 import socket
@@ -339,3 +340,28 @@ def test_dead_node_is_named_by_its_host_id(cluster: MovableCluster) -> None:
     wait_until(lambda: cluster.nodes[0].sum_metric("widecore_nodes_down") == 1, "node 4 is down")
     result = cluster.nodes[0].run_admin_command("remove-node", "--node", dead_host_id)
     assert result["node_count"] == 3 and dead_host_id not in cluster.get_host_ids().values()
+
+
+def test_blocked_name_resolution_delays_no_request(cluster: MovableCluster) -> None:
+    cluster.start_nodes(*cluster.nodes)
+    session = cluster.open_session()
+    with cluster.hosts_file.open() as hosts_file:
+        # A write lease blocks each open() of the file. SIGURG announces that, and is ignored.
+        def try_acquire_lease() -> bool:
+            fcntl.fcntl(hosts_file, fcntl.F_SETSIG, signal.SIGURG)
+            with suppress(BlockingIOError):
+                return fcntl.fcntl(hosts_file, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0
+            return False
+
+        def is_resolver_blocked() -> bool:
+            return fcntl.fcntl(hosts_file, fcntl.F_GETLEASE) == fcntl.F_RDLCK
+
+        for process in cluster.processes[1:]:
+            process.kill()
+            process.wait()
+        wait_until(try_acquire_lease, "no node has the hosts file open")
+        wait_until(is_resolver_blocked, "the isolated node resolves its seeds")
+        # A large statement needs the auxiliary thread, as TLS handshakes and logins do.
+        query = f"SELECT key FROM system.local /* {'x' * 200_000} */"
+        host = session.cluster.metadata.get_host(cluster.nodes[0].address)
+        assert session.execute(query, host=host, timeout=30).one().key == "local"

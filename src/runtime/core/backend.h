@@ -104,8 +104,7 @@ class NetworkDriver {
   virtual SystemResult<std::unique_ptr<ListenerHandle>> listen_on(const SocketAddress& address) = 0;
   virtual Task<SystemResult<std::unique_ptr<UnattachedSocket>>> connect_to(
       SocketAddress destination, ConnectOptions options) = 0;
-  // Blocks: call it on the auxiliary thread.
-  virtual std::optional<IpAddress> resolve_name(const std::string& host) = 0;
+  virtual Task<std::optional<IpAddress>> resolve_name(std::string host) = 0;
 };
 
 // One core's environment. It drives the core's loop.

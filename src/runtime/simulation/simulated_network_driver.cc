@@ -152,8 +152,9 @@ Task<SystemResult<std::unique_ptr<UnattachedSocket>>> SimulatedNetworkDriver::co
   co_return socket;
 }
 
-std::optional<IpAddress> SimulatedNetworkDriver::resolve_name(const std::string& host) {
-  return host == "localhost" ? host_.address : network_.find_host_address(host);
+Task<std::optional<IpAddress>> SimulatedNetworkDriver::resolve_name(std::string host) {
+  co_await sleep_for(network_.options.name_resolution_latency);
+  co_return host == "localhost" ? host_.address : network_.find_host_address(host);
 }
 
 }  // namespace widecore

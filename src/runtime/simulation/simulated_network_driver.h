@@ -14,7 +14,7 @@ class SimulatedNetworkDriver final : public NetworkDriver {
   SystemResult<std::unique_ptr<ListenerHandle>> listen_on(const SocketAddress& address) override;
   Task<SystemResult<std::unique_ptr<UnattachedSocket>>> connect_to(SocketAddress destination,
                                                                    ConnectOptions options) override;
-  std::optional<IpAddress> resolve_name(const std::string& host) override;
+  Task<std::optional<IpAddress>> resolve_name(std::string host) override;
 
  private:
   SimulatedNetwork& network_;

@@ -151,6 +151,7 @@ Task<> run_main_task(const std::function<Task<int>()>& main_task) {
 
 void stop_worker_threads(RuntimeContext& context) {
   context.auxiliary_thread.stop_thread();
+  context.resolver_thread.stop_thread();
   for (CoreLinks& links : context.cores) links.file_thread.stop_thread();
 }
 
@@ -193,6 +194,7 @@ Result<int> run_runtime(const RuntimeOptions& options, std::function<Task<int>()
   if (options.auxiliary_cpus.empty()) resolved_options.auxiliary_cpus = get_available_cpus();
   const auto context = std::make_unique<RuntimeContext>(std::move(resolved_options));
   context->auxiliary_thread.start_thread("auxiliary", context->options.auxiliary_cpus);
+  context->resolver_thread.start_thread("resolver", context->options.auxiliary_cpus);
   for (CoreId core = 0; core < options.core_count; ++core) {
     context->cores[core].file_thread.start_thread(fmt::format("files-{}", core),
                                                   context->options.auxiliary_cpus);

@@ -49,7 +49,9 @@ void pause_cpu() {
 
 RuntimeContext::RuntimeContext(RuntimeOptions runtime_options)
     : options(std::move(runtime_options)) {
-  for (CoreId core = 0; core < options.core_count; ++core) cores.emplace_back(auxiliary_thread);
+  for (CoreId core = 0; core < options.core_count; ++core) {
+    cores.emplace_back(auxiliary_thread, resolver_thread);
+  }
   for (CoreLinks& source : cores) {
     for (CoreLinks& destination : cores) {
       source.channels_to_cores.push_back(
@@ -177,7 +179,8 @@ bool UringBackend::publish_messages() {
   std::erase_if(unpublished_channels_,
                 [](Channel* channel) { return channel->publish_messages(); });
   bool is_published = unpublished_channels_.empty();
-  for (WorkerClient* client : {&links_.auxiliary_client, &links_.file_client}) {
+  for (WorkerClient* client :
+       {&links_.auxiliary_client, &links_.resolver_client, &links_.file_client}) {
     Channel& channel = client->get_request_channel();
     if (channel.get_overflow_count() > 0) [[unlikely]]
       is_published &= channel.publish_messages();

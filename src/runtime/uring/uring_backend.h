@@ -17,12 +17,15 @@ namespace widecore {
 
 // The connections of one core to the other threads, made before any thread starts.
 struct CoreLinks {
-  explicit CoreLinks(WorkerThread& auxiliary_thread)
-      : auxiliary_client(auxiliary_thread, mailbox), file_client(file_thread, mailbox) {}
+  CoreLinks(WorkerThread& auxiliary_thread, WorkerThread& resolver_thread)
+      : auxiliary_client(auxiliary_thread, mailbox),
+        resolver_client(resolver_thread, mailbox),
+        file_client(file_thread, mailbox) {}
 
   Mailbox mailbox;
   WorkerThread file_thread;
   WorkerClient auxiliary_client;
+  WorkerClient resolver_client;
   WorkerClient file_client;
   std::vector<Channel*> channels_to_cores;
 };
@@ -39,6 +42,8 @@ class RuntimeContext {
   const RuntimeOptions options;
   const FastClock clock = FastClock::calibrate_clock();
   WorkerThread auxiliary_thread;
+  // An unreachable name server blocks this thread for tens of seconds.
+  WorkerThread resolver_thread;
   std::deque<CoreLinks> cores;
 
  private:
@@ -91,7 +96,7 @@ class UringBackend final : public Backend {
   Core core_;
   IoRing ring_;
   UringFileDriver file_driver_{ring_, links_.file_client, context_.options.disk_batching_interval};
-  UringNetworkDriver network_driver_{ring_};
+  UringNetworkDriver network_driver_{ring_, links_.resolver_client};
   WakeupPoll wakeup_poll_{*this};
   std::optional<StallDetector> stall_detector_;
   std::vector<Channel*> unpublished_channels_;

@@ -300,17 +300,21 @@ Task<SystemResult<std::unique_ptr<UnattachedSocket>>> UringNetworkDriver::connec
   co_return std::make_unique<UringSocket>(std::move(socket), destination);
 }
 
-std::optional<IpAddress> UringNetworkDriver::resolve_name(const std::string& host) {
-  for (const int family : {AF_INET, AF_INET6}) {
-    const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_STREAM};
-    addrinfo* results = nullptr;
-    if (getaddrinfo(host.c_str(), nullptr, &hints, &results) != 0) continue;
-    NativeAddress native;
-    std::memcpy(&native.ipv6, results->ai_addr, std::min(results->ai_addrlen, native.size));
-    freeaddrinfo(results);
-    return native.decode_address().ip;
-  }
-  return std::nullopt;
+Task<std::optional<IpAddress>> UringNetworkDriver::resolve_name(std::string host) {
+  std::optional<IpAddress> address;
+  co_await resolver_.run_job([&] {
+    for (const int family : {AF_INET, AF_INET6}) {
+      const addrinfo hints{.ai_family = family, .ai_socktype = SOCK_STREAM};
+      addrinfo* results = nullptr;
+      if (getaddrinfo(host.c_str(), nullptr, &hints, &results) != 0) continue;
+      NativeAddress native;
+      std::memcpy(&native.ipv6, results->ai_addr, std::min(results->ai_addrlen, native.size));
+      freeaddrinfo(results);
+      address = native.decode_address().ip;
+      break;
+    }
+  });
+  co_return address;
 }
 
 }  // namespace widecore

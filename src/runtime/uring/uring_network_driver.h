@@ -2,6 +2,7 @@
 
 #include "runtime/core/backend.h"
 #include "runtime/uring/io_ring.h"
+#include "runtime/uring/worker_thread.h"
 
 namespace widecore {
 
@@ -15,18 +16,19 @@ class UringNetworkDriver final : public NetworkDriver {
     uint64_t received_bytes = 0;
   };
 
-  explicit UringNetworkDriver(IoRing& ring) : ring_(ring) {}
+  UringNetworkDriver(IoRing& ring, WorkerClient& resolver) : ring_(ring), resolver_(resolver) {}
 
   SystemResult<std::unique_ptr<ListenerHandle>> listen_on(const SocketAddress& address) override;
   Task<SystemResult<std::unique_ptr<UnattachedSocket>>> connect_to(SocketAddress destination,
                                                                    ConnectOptions options) override;
-  std::optional<IpAddress> resolve_name(const std::string& host) override;
+  Task<std::optional<IpAddress>> resolve_name(std::string host) override;
 
   IoRing& get_ring() { return ring_; }
   Statistics& get_statistics() { return statistics_; }
 
  private:
   IoRing& ring_;
+  WorkerClient& resolver_;
   Statistics statistics_;
 };
 

@@ -148,7 +148,8 @@ TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinIfMembersReachOnlyTheSecond) {
 }
 
 // Nodes 0 and 1 are the seeds, by name. They start with empty disks at new addresses.
-void expect_moved_seeds_to_rejoin(uint64_t seed, Duration downtime) {
+void expect_moved_seeds_to_rejoin(uint64_t seed, Duration downtime,
+                                  bool has_earlier_resolver_timeout = false) {
   SCOPED_TRACE(seed);
   TestCluster cluster(seed, 6, 1);
   std::deque<TestNode>& nodes = cluster.nodes;
@@ -157,6 +158,14 @@ void expect_moved_seeds_to_rejoin(uint64_t seed, Duration downtime) {
     node.options.seed_names = {nodes[0].machine->get_name(), nodes[1].machine->get_name()};
   }
   start_with_table(cluster, 1);  // Successors that share a range would wait for each other.
+  if (has_earlier_resolver_timeout) {
+    cluster.simulation.set_network_options({.name_resolution_latency = 10s});
+    for (const size_t index : {0, 1}) nodes[index].machine->cut_power();
+    cluster.simulation.run_for(5s);
+    cluster.simulation.set_network_options({});
+    ASSERT_TRUE(cluster.start_all_nodes());
+    cluster.simulation.run_for(20s);
+  }
   cluster.simulation.run_for(130ms * seed);
   for (const size_t index : {0, 1}) {
     TestNode& node = nodes[index];
@@ -183,6 +192,35 @@ TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinAtNewAddresses) {
 
 TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinAtNewAddressesBeforeTheyAreMarkedDown) {
   for (uint64_t seed = 0; seed < 8; ++seed) expect_moved_seeds_to_rejoin(seed, 0s);
+}
+
+TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinAtNewAddressesAfterAnEarlierResolverTimeout) {
+  for (uint64_t seed = 0; seed < 2; ++seed) expect_moved_seeds_to_rejoin(seed, 0s, true);
+}
+
+TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinDespiteSlowNameResolution) {
+  for (const Duration latency : {600ms, 20'000ms}) {
+    SCOPED_TRACE(latency.count());
+    TestCluster cluster(1, 6, 1);
+    std::deque<TestNode>& nodes = cluster.nodes;
+    for (TestNode& node : nodes) {
+      node.options.seeds.resize(2);
+      node.options.seed_names = {nodes[0].machine->get_name(), nodes[1].machine->get_name()};
+    }
+    start_with_table(cluster, 3);
+    cluster.simulation.set_network_options({.name_resolution_latency = latency});
+    for (const size_t index : {0, 1}) {
+      nodes[index].machine->cut_power();
+      nodes[index].machine->get_disk().wipe_contents();
+    }
+    for (const size_t index : {0, 1}) TestCluster::start_node(nodes[index]);
+    cluster.simulation.run_for(10 * latency);
+    cluster.simulation.set_network_options({});
+    for (const size_t index : {0, 1}) {
+      ASSERT_OK(cluster.wait_for_start(nodes[index]));
+      EXPECT_NE(nodes[index].get_metadata().get_schema().find_table("features", "users"), nullptr);
+    }
+  }
 }
 
 TEST(TakeoverTest, NewClusterFormsAtTheAddressOfAStoppedMember) {
