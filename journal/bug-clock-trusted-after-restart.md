@@ -23,11 +23,11 @@ lowers horizons first and fences second. Old log records could then pass the low
 That at first included the writes of a node that joined later without copying a range, so a new node asks for the reset.
 
 Lowering it automatically was rejected: "the clocks were fast and are now right" and "they were right and are now slow" are the same run for every node.
-For the same reason, values that expire by a fast time which a majority has kept for over a day cannot be protected.
+A step was at first confirmed after a day. Now [only the operator confirms it](bug-lasting-clock-step-purges-values.md).
 
 ## Cost
 
-One small file is saved every 30 s. After an outage of all nodes, the horizon and the expiry of automatic snapshots lag by its length for one to two days.
+One small file is saved every 30 s. After an outage of all nodes, the horizon and the expiry of automatic snapshots lag by its length until then.
 
 ## Tests
 

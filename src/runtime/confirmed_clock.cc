@@ -15,8 +15,10 @@ Duration ConfirmedClock::get_offset() {
   const MonotonicTime now = get_monotonic_time();
   if (!offsets_) offsets_ = {offset, offset, now};
   offsets_->candidate = std::min(offsets_->candidate, offset);
-  if (now - offsets_->candidate_time >= kConfirmationPeriod) {
-    offsets_ = {offsets_->candidate, offset, now};
+  if (now - offsets_->candidate_time >= kConfirmationPeriod &&
+      offsets_->candidate - offsets_->confirmed <= max_trusted_step_) {
+    // A backward step that has been corrected must not make the correction a forward step.
+    offsets_ = {std::clamp(offsets_->confirmed, offsets_->candidate, offset), offset, now};
   }
   return std::min(offset, offsets_->confirmed);
 }
@@ -24,6 +26,12 @@ Duration ConfirmedClock::get_offset() {
 void ConfirmedClock::raise_offset(Duration offset) {
   get_offset();
   offsets_->confirmed = std::max(offsets_->confirmed, offset);
+}
+
+bool ConfirmedClock::needs_confirmation() {
+  const MonotonicTime now = get_monotonic_time();
+  get_offset();
+  return now - offsets_->candidate_time >= kConfirmationPeriod;
 }
 
 void ConfirmedClock::limit_offset_to_wall_clock() {
@@ -38,12 +46,12 @@ ConfirmedClock::State ConfirmedClock::get_state() {
           now.time_since_epoch() + offsets_->candidate, now - offsets_->candidate_time};
 }
 
-void ConfirmedClock::restore_state(const State& state, Duration max_trusted_gap) {
+void ConfirmedClock::restore_state(const State& state) {
   const Duration wall_offset = measure_wall_offset();
   const MonotonicTime now = get_monotonic_time();
   const auto compute_offset = [&](Duration saved_time) {
     const Duration offset = saved_time - now.time_since_epoch();
-    return wall_offset - offset <= max_trusted_gap ? std::max(offset, wall_offset) : offset;
+    return wall_offset - offset <= max_trusted_step_ ? std::max(offset, wall_offset) : offset;
   };
   offsets_ = {compute_offset(state.confirmed_time), compute_offset(state.candidate_time),
               now - state.candidate_age};

@@ -11,8 +11,9 @@ namespace widecore {
 Duration measure_wall_offset();
 
 // The wall clock for irreversible decisions, such as deleting data. It is never ahead of the wall
-// clock, and ignores a forward step for at least kConfirmationPeriod of running time, in which a
-// wrong one can be corrected. The clock at construction is trusted, until restore_state().
+// clock, and ignores a forward step until raise_offset(), since a wrong one may be corrected at any
+// time. Only one of at most `max_trusted_step` is trusted after kConfirmationPeriod. The clock at
+// construction is trusted, until restore_state().
 class ConfirmedClock {
  public:
   static constexpr Duration kConfirmationPeriod = 24h;
@@ -25,22 +26,27 @@ class ConfirmedClock {
     WIDECORE_FIELDS(confirmed_time, candidate_time, candidate_age)
   };
 
-  ConfirmedClock() { get_offset(); }
+  explicit ConfirmedClock(Duration max_trusted_step) : max_trusted_step_(max_trusted_step) {
+    get_offset();
+  }
 
   // Returns the Unix time.
   uint32_t get_seconds() { return (get_monotonic_time().time_since_epoch() + get_offset()) / 1s; }
   // Returns the difference of that time from the monotonic clock.
   Duration get_offset();
-  // Trusts the wall clock up to `offset`, which another ConfirmedClock has confirmed.
+  // Trusts the wall clock up to `offset`, which the operator or another ConfirmedClock has
+  // confirmed.
   void raise_offset(Duration offset);
+  // Whether a forward step has lasted for kConfirmationPeriod, and is too large to be trusted.
+  bool needs_confirmation();
   // Distrusts any time after the present reading of the wall clock.
   void limit_offset_to_wall_clock();
   // Trusts the next reading of the wall clock.
   void reset_offsets() { offsets_.reset(); }
 
   State get_state();
-  // Treats the time since `state` as a forward step if it exceeds `max_trusted_gap`.
-  void restore_state(const State& state, Duration max_trusted_gap);
+  // Treats the time since `state` as a forward step if it exceeds `max_trusted_step`.
+  void restore_state(const State& state);
 
  private:
   // Differences of the wall clock from the monotonic clock.
@@ -49,6 +55,7 @@ class ConfirmedClock {
     Duration candidate;  // The lowest since `candidate_time`.
     MonotonicTime candidate_time;
   };
+  const Duration max_trusted_step_;
   std::optional<Offsets> offsets_;
 };
 

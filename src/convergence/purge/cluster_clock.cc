@@ -137,8 +137,7 @@ Task<Result<>> ClusterClock::load_state(WallSeconds min_write_time) {
     const Duration time = min_write_time * 1s + margin_;
     state = ConfirmedClock::State{time, time};
   }
-  // A horizon is twice the margin behind this clock, so a smaller error purges nothing unexpired.
-  if (state) confirmed_clock_.restore_state(*state, 2 * margin_);
+  if (state) confirmed_clock_.restore_state(*state);
   has_confirmed_time_ = state.has_value();
   rpc_.register_call_handler<ClockRequest>(
       [this](rpc::Endpoint /*source*/, ClockRequest /*request*/) -> Task<Result<ClockReading>> {
@@ -182,6 +181,18 @@ Task<> ClusterClock::reset_offsets() {
 
 Task<> ClusterClock::lower_confirmed_time() {
   confirmed_clock_.limit_offset_to_wall_clock();
+  co_await publish_confirmed_time();
+}
+
+Task<Duration> ClusterClock::confirm_wall_clock() {
+  const Duration previous_offset = confirmed_clock_.get_offset();
+  const Duration offset = measure_wall_offset();
+  confirmed_clock_.raise_offset(offset);
+  co_await publish_confirmed_time();
+  co_return offset - previous_offset;
+}
+
+Task<> ClusterClock::publish_confirmed_time() {
   co_await publish_estimate();
   while (is_saving_) co_await sleep_for(kSavePollInterval);
   co_await save_state();
@@ -251,7 +262,7 @@ Task<bool> ClusterClock::measure_peers() {
   const bool had_confirmed_time = std::exchange(has_confirmed_time_, true);
   if (confirmed_offset && !had_confirmed_time) {
     const Duration time = get_monotonic_time().time_since_epoch() + *confirmed_offset;
-    confirmed_clock_.restore_state({time, time}, 2 * margin_);
+    confirmed_clock_.restore_state({time, time});
   }
   if (confirmed_offset) {
     confirmed_clock_.raise_offset(std::min(*confirmed_offset, measure_wall_offset()));

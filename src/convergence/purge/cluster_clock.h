@@ -46,6 +46,11 @@ class ClusterClock {
   Task<> reset_offsets();
   // Lowers the confirmed time to the wall clock, so that another forward step is not trusted.
   Task<> lower_confirmed_time();
+  // Raises the confirmed time to the wall clock, and returns by how much. The peers adopt it at
+  // their next measurement, up to their own wall clocks.
+  Task<Duration> confirm_wall_clock();
+  // Whether purging ignores a lasting forward step until confirm_wall_clock().
+  bool needs_confirmation() { return confirmed_clock_.needs_confirmation(); }
   // Call when `peer` has answered, so that writes need not wait for the next periodic measurement.
   Task<> measure_first_peer(NodeId peer);
   // Lets the node date writes although no peer has verified its clock.
@@ -65,6 +70,7 @@ class ClusterClock {
   // Requires a verified local clock, and `estimate_.majority`.
   void update_accepted_offsets();
   Task<> publish_estimate();
+  Task<> publish_confirmed_time();
   Task<> save_state();
 
   rpc::RpcService& rpc_;
@@ -72,7 +78,8 @@ class ClusterClock {
   const std::string state_path_;
   const Duration margin_;
   const PublishFunction publish_estimate_;
-  ConfirmedClock confirmed_clock_;
+  // A horizon is twice the margin behind this clock, so a smaller error purges nothing unexpired.
+  ConfirmedClock confirmed_clock_{2 * margin_};
   // False while a node without an earlier run has not asked its peers.
   bool has_confirmed_time_ = false;
   bool needs_peer_clock_ = true;

@@ -22,6 +22,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_repair_command(),
       make_compare_replicas_command(),
       make_reset_purge_fence_command(),
+      make_confirm_clock_command(),
       make_erase_command(),
       make_scrub_command(),
       make_table_stats_command(),

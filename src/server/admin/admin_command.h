@@ -82,6 +82,7 @@ AdminCommand make_compact_command();
 AdminCommand make_repair_command();
 AdminCommand make_compare_replicas_command();
 AdminCommand make_reset_purge_fence_command();
+AdminCommand make_confirm_clock_command();
 AdminCommand make_erase_command();
 AdminCommand make_scrub_command();
 AdminCommand make_table_stats_command();

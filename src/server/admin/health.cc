@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
+#include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
 #include "convergence/recovery/replicated_spans.h"
 #include "rpc/rpc_service.h"
@@ -140,6 +141,13 @@ Task<NodeHealth> assess_local_health(Node& node) {
     health.problems.emplace_back(
         "delays the purging of a restored table, because its purge hold is dated in the future; "
         "correct the clocks, or if they are right, run reset-purge-fence");
+  }
+  if (convergence::ClusterClock& clock = node.get_services().purge->get_clock();
+      clock.needs_confirmation()) {
+    health.problems.push_back(fmt::format(
+        "delays purging by {} s, because its clock has stepped forward or all nodes were down; "
+        "correct the clock, or if it is right, run confirm-clock",
+        int64_t{get_wall_seconds()} - clock.get_seconds()));
   }
   std::ranges::move(cluster.list_problems(), std::back_inserter(health.problems));
   health.wall_microseconds = get_wall_microseconds();

@@ -92,6 +92,13 @@ Task<Result<Json>> reset_purge_fence(AdminCall& call) {
   co_return Json{{"lowered", is_lowered}};
 }
 
+Task<Result<Json>> confirm_clock(AdminCall& call) {
+  CoreServices& services = call.node.get_services();
+  CO_RETURN_IF_ERROR(services.purge_gate->check_local_clock());
+  const Duration step = co_await services.purge->get_clock().confirm_wall_clock();
+  co_return Json{{"step_seconds", step / 1s}};
+}
+
 }  // namespace
 
 AdminCommand make_repair_command() {
@@ -118,6 +125,17 @@ AdminCommand make_reset_purge_fence_command() {
       .format_result = [](const Json& result) -> std::string {
         return result.at("lowered") ? "Lowered the purge fences of all nodes.\n"
                                     : "No purge fence is in the future.\n";
+      }};
+}
+
+AdminCommand make_confirm_clock_command() {
+  return {
+      .name = "confirm-clock",
+      .description = "Let all nodes purge by this node's clock, after a forward step or an outage",
+      .execute = confirm_clock,
+      .format_result = [](const Json& result) {
+        return fmt::format("Advanced the confirmed time by {} s.\n",
+                           result.at("step_seconds").get<int64_t>());
       }};
 }
 

@@ -173,13 +173,13 @@ TEST_F(ClockStepTest, SlowClientClockDoesNotShortenATtlAfterAPause) {
   for (const char* key : {"old", "new"}) EXPECT_THAT(select_values(key), ElementsAre("x")) << key;
 }
 
-TEST(ConfirmedClockTest, AcceptsOnlyAForwardStepThatLasts) {
+TEST(ConfirmedClockTest, AcceptsOnlyASmallForwardStepThatLasts) {
   Simulation simulation{1};
   SimulatedMachine& machine = simulation.add_machine();
   simulation.run_task(
       machine,
       [&]() -> Task<> {
-        ConfirmedClock clock;
+        ConfirmedClock clock(/*max_trusted_step=*/90min);
         const auto get_lag = [&] { return get_wall_seconds() - clock.get_seconds(); };
         machine.set_clock_skew(-1h);
         EXPECT_EQ(get_lag(), 0U);
@@ -187,13 +187,20 @@ TEST(ConfirmedClockTest, AcceptsOnlyAForwardStepThatLasts) {
         EXPECT_EQ(get_lag(), 0U);
         machine.set_clock_skew(1h);
         for (int hour = 0; hour < 72; ++hour) {
-          if (hour < 24) EXPECT_GE(get_lag(), 3600U);
+          if (hour < 48) EXPECT_EQ(get_lag(), 3600U);
           clock.get_seconds();
           co_await sleep_for(1h);
         }
         EXPECT_EQ(get_lag(), 0U);
+        machine.set_clock_skew(3h);
+        for (int hour = 0; hour < 72; ++hour) {
+          EXPECT_EQ(get_lag(), 7200U);
+          if (hour < 24) EXPECT_FALSE(clock.needs_confirmation());
+          co_await sleep_for(1h);
+        }
+        EXPECT_TRUE(clock.needs_confirmation());
       },
-      100h);
+      200h);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "convergence/recovery/recovery_service.h"
 #include "purge_fixture.h"
 #include "runtime/unix_time.h"
+#include "server/admin/admin_command.h"
 #include "server/admin/health.h"
 #include "server/backup/dropped_tables.h"
 #include "server/data_directory.h"
@@ -31,6 +32,15 @@ class WrongClockTest : public PurgeFixture {
   void step_all_clocks(Duration clock_error) {
     for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, clock_error);
     simulation.run_for(3s);
+  }
+  // The nodes are paused for most of that time, which their monotonic clocks count.
+  void advance_days(int day_count) {
+    for (int day = 0; day < day_count; ++day) {
+      for (size_t node = 0; node < kNodeCount; ++node) cluster.get_machine(node).pause_process();
+      simulation.run_for(24h);
+      for (size_t node = 0; node < kNodeCount; ++node) cluster.get_machine(node).resume_process();
+      simulation.run_for(1min);
+    }
   }
   // Makes `node` replay its whole commit log to peers that have forgotten its writes.
   void replay_whole_log(size_t node) {
@@ -233,17 +243,41 @@ TEST_F(WrongClockTest, NodeThatCopiesNoRangeLearnsTheReset) {
     EXPECT_OK(execute_query(node, "INSERT INTO other (k) VALUES (1)"));
 }
 
-TEST_F(WrongClockTest, KnownIssueClocksThatStayFastForDaysExpireValues) {
+TEST_F(WrongClockTest, ClocksThatStayFastForDaysExpireNoValue) {
   write_to_all(fmt::format("{} USING TTL 2592000", kInsert));
-  advance_clocks(40 * 24h);
+  step_all_clocks(40 * 24h);
+  advance_days(3);
   ASSERT_OK(run_round("a"));
   compact_all_nodes();
   compact_all_nodes();
-  advance_clocks(-clock_offset);
   restart_nodes({0, 1, 2}, 0s);
-  const auto values = execute_query(0, "SELECT v FROM t WHERE k = 'a'");
-  ASSERT_OK(values);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(*values, ElementsAre("live")), "live");
+  EXPECT_THAT(select_values("a"), ElementsAre("live"));
+  EXPECT_THAT(list_problems(0), IsEmpty());
+  write_to_all(kInsert);
+}
+
+TEST_F(WrongClockTest, OperatorConfirmsTheTimeOfAnOutageOfAllNodes) {
+  const auto confirm_clock = [&](size_t node) {
+    server::AdminCall call{.node = cluster.get_node(node)};
+    return run_on_node(
+        node, [&](CoreServices&) { return server::make_confirm_clock_command().execute(call); });
+  };
+  restart_nodes({0, 1, 2}, 10h);
+  advance_days(2);
+  ASSERT_OK(run_round("a"));
+  EXPECT_GT(measure_horizon_age(0), 10h);
+  EXPECT_THAT(list_problems(0), Contains(HasSubstr("confirm-clock")).Times(kNodeCount));
+  set_clock_error(1, 20h);
+  EXPECT_EQ(get_error_code(confirm_clock(1)), ErrorCode::not_ready);
+  set_clock_error(1, 10h);
+  ASSERT_OK(confirm_clock(1));
+  simulation.run_for(1min);
+  EXPECT_THAT(list_problems(0), IsEmpty());
+  restart_nodes({0, 1, 2}, 10h);
+  advance_days(2);
+  ASSERT_OK(run_round("a"));
+  EXPECT_LT(measure_horizon_age(0), 3 * kMargin);
+  EXPECT_THAT(list_problems(0), IsEmpty());
 }
 
 TEST_F(WrongClockTest, NodeThatStartsIsolatedDatesNoWrite) {
