@@ -49,7 +49,9 @@ struct OpenStreamRequest {
   uint32_t receiver_core_count = 0;
   uint32_t source_core_count = 0;  // As the receiver knows it.
   std::vector<NodeId> peers;       // The other replicas of the span.
-  WIDECORE_FIELDS(table_id, span, receiver_core, receiver_core_count, source_core_count, peers)
+  bool has_erasure = false;        // By the receiver's PurgeState. An earlier release omits it.
+  WIDECORE_FIELDS(table_id, span, receiver_core, receiver_core_count, source_core_count, peers,
+                  has_erasure)
 };
 
 // Describes a storage::FileBatch.

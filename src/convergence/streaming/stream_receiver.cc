@@ -80,8 +80,13 @@ Task<Result<>> StreamReceiver::copy_from_core(CoreId source_core) {
     return make_error(ErrorCode::conflict, "this node no longer replicates the span");
   };
   endpoint_ = source_node_.select_core(source_core);
-  const OpenStreamRequest request{part_.table_id,   part_.span,         get_core_id(),
-                                  get_core_count(), source_core_count_, part_.other_replicas};
+  const OpenStreamRequest request{part_.table_id,
+                                  part_.span,
+                                  get_core_id(),
+                                  get_core_count(),
+                                  source_core_count_,
+                                  part_.other_replicas,
+                                  core_.purge_gate->get_state().has_erasure()};
   CO_ASSIGN_OR_RETURN(
       const OpenStreamResponse opened,
       co_await core_.rpc->call(endpoint_, request, get_deadline(kStreamBatchTimeout)));

@@ -65,7 +65,7 @@ Task<Result<OpenStreamResponse>> StreamSource::open_stream(OpenStreamRequest req
               ignore_msb = core_.cluster->get_metadata()->get_ignore_msb()](Token token) {
       return get_owning_core(token, core_count, ignore_msb) == core;
     };
-  } else if (core_.purge_gate->get_state().has_erasure()) {
+  } else if (request.has_erasure || core_.purge_gate->get_state().has_erasure()) {
     // The receiver may be erased already, and a whole file has the values that other runs delete.
     filter = [](Token) { return true; };
   }

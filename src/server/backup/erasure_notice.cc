@@ -39,7 +39,8 @@ Task<Result<std::monostate>> handle_notice(Node& node, ErasureNotice notice) {
   co_return std::monostate();
 }
 
-// A node that shares no range becomes a source of this one only in a topology change.
+// A node that shares no range becomes a source of this one only in a topology change. If it misses
+// the notice, OpenStreamRequest::has_erasure informs it.
 Task<Result<>> send_notice(Node& node, const cluster::NodeInfo& peer, bool shares_range) {
   CoreServices& services = node.get_services();
   if (!shares_range && !services.cluster->is_node_up(peer.id)) co_return Result<>();
@@ -69,6 +70,7 @@ Task<Result<>> announce_erasure(Node& node) {
     notices.push_back(send_notice(node, peer, neighbors.contains(peer.id)));
   }
   CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(notices)));
+  CO_RETURN_IF_ERROR(co_await services.purge->record_erasure());
   // Its streams may have been opened before the notice.
   if (const size_t span_count = services.recovery->get_status().lost_span_count) {
     co_return make_error(ErrorCode::not_ready,

@@ -232,6 +232,35 @@ TEST_F(SmallFileErasureTest, RebuildDuringAnErasureCopiesNoDeletedValue) {
   EXPECT_TRUE(std::ranges::none_of(disk_.list_files("/data"), has_secret));
 }
 
+// No two nodes share a range.
+class UnreplicatedErasureTest : public BackupFixture {
+ protected:
+  UnreplicatedErasureTest() : BackupFixture(3, 1, 2) {}
+};
+
+TEST_F(UnreplicatedErasureTest, NodeThatMissedTheNoticeStreamsNoDeletedValue) {
+  constexpr int kRowCount = 3000;
+  create_table(kRowCount, 10'000);
+  for (int key = 0; key < kRowCount; key += 10) {
+    ASSERT_OK(send_query(fmt::format("UPDATE ks.t SET v = 'secret' WHERE k = {}", key)));
+  }
+  run_on_all_nodes("compact");
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 864000"});
+  for (int key = 0; key < kRowCount; key += 10) {
+    ASSERT_OK(send_query(fmt::format("DELETE v FROM ks.t WHERE k = {}", key)));
+  }
+  cluster_.get_machine(2).cut_power();
+  simulation_.run_for(10s);
+  ASSERT_OK(run_command(0, "erase-deleted-data"));
+  start_node(2);
+  simulation_.run_for(5s);
+  ASSERT_OK(run_command(2, "decommission"));
+  const SimulatedDisk& disk = cluster_.get_machine(0).get_disk();
+  for (const std::string& path : disk.list_files("/data")) {
+    EXPECT_FALSE(disk.read_file(path)->contains("secret")) << path;
+  }
+}
+
 TEST_F(StorageCommandTest, ErasureLeavesNoKeyOfADeletedRow) {
   constexpr int kRowCount = 900;
   execute_queries(
