@@ -11,6 +11,6 @@ The snapshot then described the ring after the removal, of which the node lacked
 **Fix.** The node writes the snapshot at once, and keeps it pending. When the replicas have answered, it adds the spans that it has since found lost to the manifest.
 `restore` refuses the snapshot until then. Rejected: waiting for fewer replicas, since the one that answers may have lost its own disk.
 
-**Cost.** A copy of the directory that is made while the snapshot is pending does not show a rollback that is found later (`FiveReplicaRestoreTest.KnownIssue*`).
+**Cost.** It caused [another bug](bug-copy-of-pending-snapshot.md) in copies of a pending snapshot.
 
 **Tests.** `DeadWitnessRestoreTest.*`. `FiveReplicaRestoreTest.RollbackThatIsNoticedLateRevivesNoRowOfADroppedTable` fails without the update of the manifest.

@@ -48,6 +48,9 @@ Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
     const bool is_complete = snapshot && co_await check_required_files(*snapshot);
     snapshots[entry.name] = {{"state", is_complete ? "complete" : "incomplete"},
                              {"byte_count", byte_count}};
+    if (is_complete && snapshot->manifest.origin && snapshot->manifest.origin->is_pending) {
+      snapshots[entry.name]["state"] = "unverified";
+    }
     if (snapshot && snapshot->manifest.base_id) {
       snapshots[entry.name]["base"] = snapshot->manifest.base_name;
     }

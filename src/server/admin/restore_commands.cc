@@ -160,9 +160,9 @@ std::string format_restore(const Json& result) {
                       result.at("skipped_columns")) +
          (result.value("has_skipped_damaged_spans", false)
               ? "NOT restored: the token spans in which the snapshot's node had lost data or was "
-                "no replica, because "
-                "they may hold deleted rows. If the other replicas' snapshots are lost or damaged "
-                "too, use --include-damaged-spans.\n"
+                "no replica, or all spans if it was copied while it was pending, because they may "
+                "hold deleted rows. If the other replicas' snapshots are lost or damaged too, use "
+                "--include-damaged-spans.\n"
               : "");
 }
 

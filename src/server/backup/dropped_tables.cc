@@ -83,7 +83,7 @@ bool apply_loss(DroppedTable& table, const convergence::Loss& loss) {
 std::optional<uint64_t> find_intact_placement_epoch(Node& node) {
   CoreServices& services = node.get_services();
   const cluster::Topology& topology = services.cluster->get_metadata()->get_topology();
-  if (topology.is_moving_data() || services.recovery->get_status().is_recovering()) {
+  if (topology.is_moving_data() || services.recovery->get_status().lost_span_count != 0) {
     return std::nullopt;
   }
   return topology.placement_epoch;
@@ -220,8 +220,11 @@ Task<> DroppedTableService::run_publication_loop() {
 }
 
 Task<> DroppedTableService::run_snapshot_loop() {
-  while (true) {
+  for (bool was_verified = false;;) {
     has_new_tables_.reset();
+    // A verified disk needs fewer witnesses.
+    const bool is_verified = node_.get_services().recovery->get_status().is_verified;
+    if (std::exchange(was_verified, is_verified) != is_verified) awaited_witnesses_.clear();
     for (DroppedTable& entry : std::vector(state_.tables)) {
       const DroppedTable table = std::move(entry);  // Each iteration frees one schema.
       Result<> result;
@@ -266,7 +269,10 @@ Task<bool> DroppedTableService::consult_witnesses(const DroppedTable& table) {
     co_return false;
   }
   const SnapshotOrigin origin = co_await describe_origin(*metadata, *table.schema, "", 0);
-  for (const NodeId peer : list_other_replicas(origin)) {
+  std::set<NodeId> witnesses = list_other_replicas(origin);
+  // A replica of another keyspace may be the only one that knows of a rollback.
+  if (!recovery.is_disk_verified()) witnesses.merge(convergence::list_replica_neighbors(*metadata));
+  for (const NodeId peer : witnesses) {
     const auto has_observed_boot = [&] {
       const auto boots = recovery.state.boots_by_witness.find(metadata->get_node(peer).host_id);
       return boots != recovery.state.boots_by_witness.end() &&
@@ -286,11 +292,7 @@ Task<bool> DroppedTableService::consult_witnesses(const DroppedTable& table) {
 }
 
 Task<Result<>> DroppedTableService::write_unverified_snapshot(const DroppedTable& table) {
-  // Until the live tables are verified, an intact snapshot would be written as damaged.
-  if (get_monotonic_time() < next_write_times_[table.table_id] ||
-      (table.intact_placement_epoch && !node_.get_services().recovery->get_status().is_verified)) {
-    co_return Result<>();
-  }
+  if (get_monotonic_time() < next_write_times_[table.table_id]) co_return Result<>();
   const Result<> result = co_await write_pending_snapshot(table.table_id, false);
   next_write_times_[table.table_id] =
       result ? MonotonicTime::max() : get_monotonic_time() + kSnapshotRetryDelay;
@@ -305,7 +307,7 @@ Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id, boo
   };
   if (find_table() == state_.tables.end()) co_return Result<>();
   const DroppedTable table = *find_table();
-  CO_RETURN_IF_ERROR(co_await create_dropped_table_snapshot(node_, table));
+  CO_RETURN_IF_ERROR(co_await create_dropped_table_snapshot(node_, table, is_verified));
   if (!is_verified) co_return Result<>();
   log_info("wrote snapshot {}, which is kept for dropped_table_retention_s={}", table.snapshot_name,
            node_.get_configuration().dropped_table_retention_s.count());

@@ -29,7 +29,8 @@ struct DroppedTable {
 };
 
 // Returns the epoch of the node's ranges, unless it lacks data of them or they are moving. Neither
-// recovery nor a topology change copies a dropped table. Core 0 only.
+// recovery nor a topology change copies a dropped table. The verification of the live tables does
+// not count, because a pending snapshot consults its own witnesses. Core 0 only.
 std::optional<uint64_t> find_intact_placement_epoch(Node& node);
 
 // Tells the stores which tables to discard. It first writes each to a snapshot, which it deletes

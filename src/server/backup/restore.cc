@@ -441,6 +441,11 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
   CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot(data_directory, request.name));
   if (std::optional<SnapshotOrigin>& origin = snapshot.manifest.origin) {
     estimate_final_horizons(node, snapshot.manifest.schema, *origin);
+    // A rollback that was found later is recorded only in the original directory.
+    if (origin->is_pending) {
+      origin->is_intact = false;
+      origin->lost_spans = {storage::TokenSpan{}};
+    }
   }
   CO_ASSIGN_OR_RETURN(const auto chain, co_await load_chain(data_directory, std::move(snapshot)));
   const SnapshotManifest& manifest = chain[0].manifest;

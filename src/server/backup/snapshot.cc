@@ -388,7 +388,7 @@ bool is_automatic_snapshot(const SnapshotManifest& manifest, const DroppedTable&
 
 // Adds the lost spans of `table` that were noticed after its snapshot was written. A range that the
 // node has gained since is also recorded as lost, but is not in the snapshot.
-Task<Result<>> record_later_losses(Node& node, const DroppedTable& table) {
+Task<Result<>> record_later_losses(Node& node, const DroppedTable& table, bool is_verified) {
   CO_ASSIGN_OR_RETURN(
       Snapshot snapshot,
       co_await load_snapshot(node.get_configuration().data_directory, table.snapshot_name));
@@ -404,8 +404,10 @@ Task<Result<>> record_later_losses(Node& node, const DroppedTable& table) {
       }
     }
   }
-  if (origin.lost_spans.size() == recorded_count) co_return Result<>();
-  origin.is_intact = false;
+  const bool has_new_spans = origin.lost_spans.size() != recorded_count;
+  if (!has_new_spans && !(origin.is_pending && is_verified)) co_return Result<>();
+  origin.is_intact &= !has_new_spans;
+  origin.is_pending &= !is_verified;
   co_return co_await write_snapshot_manifest(snapshot);
 }
 
@@ -480,14 +482,15 @@ Task<Result<bool>> rename_foreign_snapshot(Node& node, const DroppedTable& table
   co_return snapshot.has_value();
 }
 
-Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table) {
+Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table,
+                                             bool is_verified) {
   CO_ASSIGN_OR_RETURN(
       const std::string directory,
       get_snapshot_directory(node.get_configuration().data_directory, table.snapshot_name));
   // After a crash, the stores may have discarded the data of a complete snapshot.
   CO_ASSIGN_OR_RETURN(const bool is_data_retained, co_await rename_foreign_snapshot(node, table));
   CO_ASSIGN_OR_RETURN(const bool is_complete, co_await check_snapshot_is_complete(directory));
-  if (is_complete) co_return co_await record_later_losses(node, table);
+  if (is_complete) co_return co_await record_later_losses(node, table, is_verified);
   CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
   CoreServices& services = node.get_services();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
@@ -496,6 +499,7 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
   Snapshot snapshot{directory, {*table.schema}};
   SnapshotOrigin& origin = snapshot.manifest.origin.emplace(
       co_await describe_origin(*metadata, *table.schema, table.snapshot_name, drop_microseconds));
+  origin.is_pending = !is_verified;
   estimate_final_horizons(node, *table.schema, origin);
   record_former_horizons(node, *table.schema, origin);
   // `table` is a copy, which a loss during the writing does not update.

@@ -39,9 +39,11 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
 Task<Result<bool>> rename_foreign_snapshot(Node& node, const DroppedTable& table);
 
 // Links the files that the stores still have of `table`, or else copies its rows. A snapshot
-// that is complete already only gets the further lost spans. The caller holds the node's snapshot
-// mutex. Errors: disk_full: the copy would leave little space. Those of storage.
-Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table);
+// that is complete already only gets the further lost spans. Its manifest is pending until a call
+// has `is_verified`. The caller holds the node's snapshot mutex.
+// Errors: disk_full: the copy would leave little space. Those of storage.
+Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table,
+                                             bool is_verified);
 
 // Linked SSTables also hold what was deleted before their snapshot. This replaces them by data
 // files with the merged rows, in each snapshot. A crash loses no snapshot.

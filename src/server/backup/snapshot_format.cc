@@ -11,7 +11,7 @@
 namespace widecore::server {
 namespace {
 
-constexpr RecordFormat kManifestFormat{"WCSNAPMF", 5};
+constexpr RecordFormat kManifestFormat{"WCSNAPMF", 6};
 // One sync of a whole file could occupy the disk for seconds.
 constexpr uint64_t kSyncStepBytes = 8_MiB;
 constexpr size_t kMaxNameSize = 200;

@@ -44,8 +44,11 @@ struct SnapshotOrigin {
   // Where the node had lost data of a dropped table, which recovery neither copies nor discards.
   std::vector<storage::TokenSpan> lost_spans;
   std::map<TableId, WallSeconds> gc_grace_seconds;  // Set with ReplicatedRange::final_horizon.
+  // Set while the other replicas have not checked the node's disk for a rollback, so that
+  // `lost_spans` and `is_intact` are not final. From manifest version 6 on.
+  bool is_pending = false;
   WIDECORE_FIELDS(name, cluster_id, node_id, start_microseconds, is_intact, node_addresses,
-                  placements, lost_spans, gc_grace_seconds)
+                  placements, lost_spans, gc_grace_seconds, is_pending)
 
   uint64_t compute_snapshot_id() const;
   // Whether the node's rows of `token` belong in no backup: it was no replica, so it did not get

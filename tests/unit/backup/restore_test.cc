@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/backup/backup_fixture.h"
 
@@ -401,8 +400,7 @@ TEST_F(FiveReplicaRestoreTest, RollbackThatIsNoticedLateRevivesNoRowOfADroppedTa
   EXPECT_EQ(select_rows("SELECT k FROM ks.t").size(), 99U);
 }
 
-// A known issue: the spans that are found lost later are added only to the original manifest.
-TEST_F(FiveReplicaRestoreTest, KnownIssueCopyOfAPendingSnapshotRevivesADeletedRow) {
+TEST_F(FiveReplicaRestoreTest, CopyOfAPendingSnapshotRevivesNoDeletedRow) {
   SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
   const std::string directory = "/data/snapshots/dropped-ks-t-1";
   for (const std::string& path : disk.list_files(directory)) {
@@ -412,26 +410,46 @@ TEST_F(FiveReplicaRestoreTest, KnownIssueCopyOfAPendingSnapshotRevivesADeletedRo
   simulation_.run_for(30s);
   create_table(0);
   simulation_.run_for(30s);
-  ASSERT_OK(run_command(2, "restore", {{"name", "copy"}}));
-  const size_t deleted_row_count = select_rows("SELECT k FROM ks.t WHERE k = 0").size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deleted_row_count, 0U), "deleted_row_count");
+  const Result<Json> result = run_command(2, "restore", {{"name", "copy"}});
+  ASSERT_OK(result);
+  EXPECT_EQ(result->at("has_skipped_damaged_spans"), true);
+  EXPECT_THAT(result->at("tables").at(0).at("damaged_nodes"), SizeIs(1));
+  EXPECT_THAT(select_rows("SELECT k FROM ks.t WHERE k = 0"), IsEmpty());
+  ASSERT_OK(run_command(2, "restore", {{"name", "copy"}, {"include_damaged_spans", "true"}}));
+  EXPECT_THAT(select_rows("SELECT k FROM ks.t"), SizeIs(100));
 }
 
 // Node 3 misses the drop of ks.t, and returns after node 4 has stopped.
 class DeadWitnessRestoreTest : public BackupFixture {
  protected:
-  DeadWitnessRestoreTest() : BackupFixture(5, 3) {}
+  explicit DeadWitnessRestoreTest(int replication_factor = 3)
+      : BackupFixture(5, replication_factor) {}
+
+  virtual void create_tables() { create_table(100); }
 
   void SetUp() override {
     BackupFixture::SetUp();
-    create_table(100);
+    create_tables();
     cluster_.get_machine(3).cut_power();
     simulation_.run_for(10s);
-    execute_queries({"DROP TABLE ks.t"});
+    // Without a sole replica the statement fails, although it is committed.
+    ASSERT_EQ(send_query("DROP TABLE ks.t").has_value(), settings_.replication_factor > 1);
     simulation_.run_for(5s);
     cluster_.get_machine(4).cut_power();
     cluster_.start_node(3);
     simulation_.run_for(30s);
+  }
+
+  void remove_witness_and_check_restore() {
+    ASSERT_OK(run_command(0, "remove-node",
+                          {{"node", format_ip_address(cluster_.get_machine(4).get_address())}}));
+    simulation_.run_for(30s);
+    create_table(0);
+    for (const size_t index : {0, 1, 2, 3}) {
+      ASSERT_OK(run_command(index, "restore", {{"name", "dropped-ks-t-1"}}));
+    }
+    EXPECT_THAT(select_rows("SELECT k FROM ks.t"), SizeIs(100));
+    EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr("every QUORUM write"));
   }
 };
 
@@ -443,15 +461,51 @@ TEST_F(DeadWitnessRestoreTest, SnapshotIsWrittenButNotRestoredWhileItIsPending) 
 }
 
 TEST_F(DeadWitnessRestoreTest, RemovalOfTheWitnessLeavesTheSnapshotIntact) {
-  ASSERT_OK(run_command(0, "remove-node",
-                        {{"node", format_ip_address(cluster_.get_machine(4).get_address())}}));
-  simulation_.run_for(30s);
-  create_table(0);
-  for (const size_t index : {0, 1, 2, 3}) {
-    ASSERT_OK(run_command(index, "restore", {{"name", "dropped-ks-t-1"}}));
+  remove_witness_and_check_restore();
+}
+
+// Node 3 cannot verify the ranges of another keyspace that it shares only with node 4.
+class UnverifiedKeyspaceRestoreTest : public DeadWitnessRestoreTest {
+ protected:
+  using DeadWitnessRestoreTest::DeadWitnessRestoreTest;
+
+  void create_tables() override {
+    create_table(100);
+    execute_queries(
+        {"CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', "
+         "'replication_factor': 2}",
+         "CREATE TABLE other.t (k int PRIMARY KEY)"});
+    simulation_.run_for(5s);
   }
-  EXPECT_THAT(select_rows("SELECT k FROM ks.t"), SizeIs(100));
-  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr("every QUORUM write"));
+};
+
+TEST_F(UnverifiedKeyspaceRestoreTest, SnapshotOfAnotherKeyspaceStaysIntact) {
+  ASSERT_FALSE(cluster_.has_recovered(3));
+  remove_witness_and_check_restore();
+}
+
+class UnverifiedSoleReplicaRestoreTest : public UnverifiedKeyspaceRestoreTest {
+ protected:
+  UnverifiedSoleReplicaRestoreTest() : UnverifiedKeyspaceRestoreTest(1) {}
+
+  std::string get_snapshot_state() {
+    return run_command(3, "list-snapshots").value().at("dropped-ks-t-1").at("state");
+  }
+};
+
+TEST_F(UnverifiedSoleReplicaRestoreTest, SnapshotWaitsForTheWitnessOfAnotherKeyspace) {
+  EXPECT_EQ(get_snapshot_state(), "pending");
+  start_node(4);
+  simulation_.run_for(10s);
+  create_table(0);
+  run_on_all_nodes("restore", {{"name", "dropped-ks-t-1"}});
+  EXPECT_EQ(get_command_error(0, "check-restore", {{"keyspace", "ks"}}), "");
+}
+
+TEST_F(UnverifiedSoleReplicaRestoreTest, AcceptedDataLossEndsTheWait) {
+  ASSERT_OK(run_command(3, "accept-data-loss"));
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_snapshot_state(), "complete");
 }
 
 TEST_F(RestoreTest, IntactCopyInAnotherTableDoesNotCompleteADamagedRestore) {
