@@ -14,7 +14,7 @@ once an intact copy of it was restored into another table.
 **Failed attempt.** At first the copies also counted as restored. An independent model that tested restores then lost the only replica of restored ranges, and the table stayed `complete`.
 A copy now counts only towards the outdated snapshots.
 
-**Open.** An accepted data loss invalidates no receipt, so the table stays `complete` if another node restored the lost ranges. Receipts would have to record the losses that preceded them, which needs a new format.
+A loss of ranges that another node had restored was [another bug](bug-restore-complete-after-data-loss.md).
 
 **Cost.** `check-restore` fails while any node is down. The restores of a node that has lost its disk or left count as missing.
 

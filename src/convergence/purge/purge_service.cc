@@ -61,6 +61,22 @@ void collect_horizons_before_holds(const PurgeState& state, const Schema& schema
   }
 }
 
+// Returns the tables that may have had data by `state`, and that have a later hold in `peer_state`.
+std::vector<TableId> list_learned_holds(const PurgeState& state, const PurgeState& peer_state,
+                                        const Schema& schema) {
+  std::vector<TableId> table_ids;
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      const TableId id = table->table_id;
+      if (peer_state.get_hold_time(id) > state.get_hold_time(id) &&
+          (state.find_first_write_time(id) || state.has_hold_time(id))) {
+        table_ids.push_back(id);
+      }
+    }
+  }
+  return table_ids;
+}
+
 std::vector<storage::Store*> list_stores(const std::vector<PurgeCore>& cores) {
   std::vector<storage::Store*> stores(cores.size());
   std::ranges::transform(cores, stores.begin(), &PurgeCore::store);
@@ -352,8 +368,7 @@ Task<Result<RangePurgeState>> PurgeService::fetch_range_state(Token token) {
 
 // A round that probed a replica earlier is refused by it. One that probes it later settles again,
 // and so finds the record.
-Task<Result<std::vector<ReportedRangeState>>> PurgeService::announce_batch_replay(
-    std::span<const Token> tokens) {
+Task<Result<BatchReplayReport>> PurgeService::announce_batch_replay(std::span<const Token> tokens) {
   const auto metadata = get_metadata();
   PurgeState merged_state;
   std::map<NodeId, bool> has_answered;
@@ -380,11 +395,21 @@ Task<Result<std::vector<ReportedRangeState>>> PurgeService::announce_batch_repla
     report.state = merged_state.get_range_state(token);
     co_await yield_if_needed();
   }
-  co_return reports;
+  co_return BatchReplayReport{std::move(reports), std::move(merged_state)};
 }
 
 Task<Result<>> PurgeService::learn_from_peer(NodeId node) {
   CO_ASSIGN_OR_RETURN(PurgeState state, co_await fetch_state(node));
+  // The hold of an interrupted restore may be on some replicas only, while the others purge.
+  if (!list_learned_holds(get_state(), state, get_metadata()->get_schema()).empty()) {
+    // A raise that is being saved takes effect before the hold.
+    std::ignore = co_await state_mutex_.acquire();
+    const Schema& schema = get_metadata()->get_schema();
+    PurgeState horizons(get_state().get_reset());
+    collect_horizons_before_holds(get_state(), schema,
+                                  list_learned_holds(get_state(), state, schema), horizons);
+    state.merge_from(horizons);
+  }
   co_return co_await merge_state(std::move(state));
 }
 
@@ -566,6 +591,13 @@ Task<Result<>> PurgeService::record_erasure() {
   PurgeState addition;
   addition.record_erasure();
   co_return co_await merge_state(std::move(addition));
+}
+
+Task<> PurgeService::record_permanent_losses(std::vector<PermanentLoss> losses) {
+  PurgeState addition;
+  for (const PermanentLoss& loss : losses) addition.add_permanent_loss(get_random()(), loss);
+  if (cores_[0].gate->is_state_known() && co_await merge_state(addition)) co_return;
+  spawn(merge_with_retries(std::move(addition)));
 }
 
 // Every round that let this node purge a range was also stored by the range's other replicas.

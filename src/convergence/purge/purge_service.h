@@ -52,6 +52,11 @@ struct ReportedRangeState {
   bool has_all_replicas = true;
 };
 
+struct BatchReplayReport {
+  std::vector<ReportedRangeState> ranges;  // By the index of the token.
+  PurgeState merged_state;                 // Of all replicas that have answered.
+};
+
 // Advances the purge horizon of token ranges, and takes part in the rounds of other nodes, as
 // docs/purging.md describes. One instance per node, used on core 0 only. Rounds may overlap, fail
 // at any step, and be repeated.
@@ -103,8 +108,7 @@ class PurgeService {
   // record. Returns the state of each of `tokens`. While the record exists, no round that has not
   // yet raised min_replay_time past the batch on the answering replicas does so, or raises a
   // horizon. Errors: unavailable, if no replica of some token answers.
-  Task<Result<std::vector<ReportedRangeState>>> announce_batch_replay(
-      std::span<const Token> tokens);
+  Task<Result<BatchReplayReport>> announce_batch_replay(std::span<const Token> tokens);
 
   // Durably merges the state of `node` into this node's. A node that has lost data of a range, or
   // is new to it, calls this for each source before it pulls the range. If has_fenced_range() then
@@ -113,6 +117,9 @@ class PurgeService {
   Task<Result<>> learn_from_peer(NodeId node);
   // Durably sets PurgeState::has_erasure(). Errors: not_ready, and those of the filesystem.
   Task<Result<>> record_erasure();
+  // Adds to PurgeState::get_permanent_losses(). While the state is damaged or cannot be saved, it
+  // returns and retries in the background.
+  Task<> record_permanent_losses(std::vector<PermanentLoss> losses);
   const PurgeState& get_state() const { return cores_[0].gate->get_state(); }
   // The clock that bounds this node's fences and horizons.
   ClusterClock& get_clock() { return clock_; }

@@ -143,6 +143,7 @@ void PurgeState::merge_from(const PurgeState& other) {
   for (const auto& [table_id, time] : other.hold_times_) raise_hold_time(table_id, time);
   for (const auto& [table_id, time] : other.former_horizons_) raise_former_horizon(table_id, time);
   for (const auto& [id, time] : other.first_write_times_) lower_first_write_time(id, time);
+  for (const auto& [id, loss] : other.permanent_losses_) add_permanent_loss(id, loss);
   has_erasure_ |= other.has_erasure_;
   raise_min_write_time(other.min_write_time_);
   for (auto entry = other.ranges_.begin(); entry != other.ranges_.end(); ++entry) {

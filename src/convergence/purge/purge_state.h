@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/serialization.h"
@@ -57,6 +58,16 @@ struct PurgeReset {
   auto operator<=>(const PurgeReset&) const = default;
 };
 
+// Spans of tables that a node has rebuilt without any intact replica.
+struct PermanentLoss {
+  std::set<TableId> table_ids;
+  std::vector<storage::TokenSpan> spans;
+  WIDECORE_FIELDS(table_ids, spans)
+
+  bool operator==(const PermanentLoss&) const = default;
+};
+using PermanentLosses = std::map<uint64_t, PermanentLoss>;  // By a random id.
+
 class PurgeState {
  public:
   // A hold lasts for the table's gc_grace_seconds, and at least this long.
@@ -83,6 +94,8 @@ class PurgeState {
   std::optional<WallSeconds> find_first_write_time(TableId table_id) const;
   // Whether erase-deleted-data has ever been run in the cluster.
   bool has_erasure() const { return has_erasure_; }
+  // They invalidate earlier restores. As a part of this state they reach each later replica.
+  const PermanentLosses& get_permanent_losses() const { return permanent_losses_; }
   // The greatest epoch of the tokens from `first` through `last`.
   uint64_t get_max_epoch(Token first, Token last) const;
   // False only if no replica, as far as this node took part, can have purged any of these tokens.
@@ -101,6 +114,9 @@ class PurgeState {
   void raise_former_horizon(TableId table_id, WallSeconds time);
   void lower_first_write_time(TableId table_id, WallSeconds time);
   void record_erasure() { has_erasure_ = true; }
+  void add_permanent_loss(uint64_t id, const PermanentLoss& loss) {
+    permanent_losses_.try_emplace(id, loss);
+  }
   void merge_from(const PurgeState& other);
 
   bool operator==(const PurgeState&) const = default;
@@ -117,10 +133,11 @@ class PurgeState {
   std::map<TableId, WallSeconds> former_horizons_;    // From format version 3 on.
   bool has_erasure_ = false;                          // From format version 3 on.
   std::map<TableId, WallSeconds> first_write_times_;  // From format version 3 on.
+  PermanentLosses permanent_losses_;                  // From format version 3 on.
 
  public:
   WIDECORE_FIELDS(min_write_time_, ranges_, hold_times_, reset_, former_horizons_, has_erasure_,
-                  first_write_times_)
+                  first_write_times_, permanent_losses_)
 };
 
 }  // namespace widecore::convergence

@@ -129,6 +129,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
     return !std::ranges::all_of(job.sources, [&](NodeId id) { return sources.contains(id); });
   });
   CO_RETURN_IF_ERROR(co_await discard_damaged_data(jobs, accepts_data_loss));
+  co_await record_permanent_losses(jobs);
   if (jobs.size() == context_.state.losses.size()) wait_reason_.clear();
   // A write that reaches the sources after the copy is replayed, and must be stored again.
   if (!jobs.empty()) {
@@ -150,6 +151,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   const Result<> outcome = co_await when_all_succeed(std::move(core_tasks));
   if (context_.state.losses.empty()) {
     log_info("recovery is complete");
+    recorded_jobs_.clear();
     context_.state.is_rebuilding = false;
     context_.is_total_loss_pending = false;
   }
@@ -309,6 +311,28 @@ std::vector<NodeId> RangeRebuilder::list_intact_sources(const Job& job) const {
   return sources;
 }
 
+Task<> RangeRebuilder::record_permanent_losses(const std::vector<Job>& jobs) {
+  using SpanSet = std::set<std::pair<Token, Token>>;
+  std::map<TableId, SpanSet> spans_by_table;
+  for (const Job& job : jobs) {
+    if (job.range.current_replica_count != 0 && list_intact_sources(job).empty() &&
+        recorded_jobs_.insert(job.get_key()).second) {
+      spans_by_table[job.loss.table_id].emplace(job.loss.span.first, job.loss.span.last);
+    }
+    co_await yield_if_needed();
+  }
+  if (spans_by_table.empty()) co_return;
+  // After the loss of a disk, all tables of a keyspace share one record.
+  std::map<SpanSet, std::set<TableId>> tables_by_spans;
+  for (const auto& [table_id, spans] : spans_by_table) tables_by_spans[spans].insert(table_id);
+  std::vector<PermanentLoss> losses;
+  for (const auto& [spans, table_ids] : tables_by_spans) {
+    losses.push_back({table_ids});
+    for (const auto& [first, last] : spans) losses.back().spans.push_back({first, last});
+  }
+  co_await context_.purge.record_permanent_losses(std::move(losses));
+}
+
 // Removes the jobs that must wait. When data loss is accepted, what remains here may be the only
 // copy, so it is kept.
 Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
@@ -440,6 +464,7 @@ Task<Result<>> RangeRebuilder::run_job(const Job& job, StreamPlanner& streams) {
   // The span may have been given up and gained again, which needs a copy that starts later.
   if (context_.state.gain_count != round_gain_count_) co_return Result<>();
   std::erase(context_.state.losses, loss);
+  recorded_jobs_.erase(job.get_key());
   rebuilt_spans_.increment();
   if (const MonotonicTime now = get_monotonic_time();
       context_.state.losses.size() < kMinBatchedLossCount || now >= next_publication_time_) {

@@ -2,6 +2,7 @@
 
 #include <set>
 #include <string>
+#include <tuple>
 
 #include "convergence/recovery/disk_verifier.h"
 #include "convergence/recovery/recovery_context.h"
@@ -26,6 +27,8 @@ class RangeRebuilder {
   const std::string& get_wait_reason() const { return wait_reason_; }
 
  private:
+  using JobKey = std::tuple<TableId, Token, Token, uint32_t>;
+
   // One loss, within one ring range, and the replicas to copy it from.
   struct Job {
     Loss loss;
@@ -36,6 +39,8 @@ class RangeRebuilder {
     // The sources that must have lost nothing, because the copy relies on them alone.
     std::vector<NodeId> complete_sources;
     bool is_discarded = false;  // By discard_gained_spans().
+
+    JobKey get_key() const { return {loss.table_id, loss.span.first, loss.span.last, loss.core}; }
   };
 
   Task<> run_rebuild_loop();
@@ -51,6 +56,8 @@ class RangeRebuilder {
   Task<Result<>> fence_sources(const std::set<NodeId>& sources);
   bool needs_discard(const Loss& loss) const;
   std::vector<NodeId> list_intact_sources(const Job& job) const;
+  // Records the spans of the `jobs` that have no intact source in the purge state.
+  Task<> record_permanent_losses(const std::vector<Job>& jobs);
   Task<Result<>> discard_damaged_data(std::vector<Job>& jobs, bool accepts_data_loss);
   Task<Result<>> discard_gained_spans(std::vector<Job>& jobs);
   // Returns false if the span may hold the last copy of an acknowledged write.
@@ -63,6 +70,8 @@ class RangeRebuilder {
   DiskVerifier& verifier_;
   Semaphore round_mutex_{1};
   uint64_t round_gain_count_ = 0;  // RecoveryState::gain_count when the round began.
+  // The unfinished jobs that record_permanent_losses() has recorded.
+  std::set<JobKey> recorded_jobs_;
   MonotonicTime next_publication_time_;
   std::string& wait_reason_ = context_.rebuild_wait_reason;
   Counter& rebuilt_spans_ = register_counter("widecore_recovery_rebuilt_spans_total",

@@ -90,6 +90,17 @@ ByteBuffer encode_row(Bytes position, std::span<Cell> cells, Tombstone tombstone
   return partition;
 }
 
+// Returns the gc_grace_seconds of `table`, lowered to cover what it purged before a raise of that
+// option in a range with `range_state`.
+int64_t compute_effective_grace(const convergence::PurgeState& state,
+                                const convergence::RangePurgeState& range_state,
+                                const TableSchema& table) {
+  const int64_t former_horizon = state.get_former_horizon(table.table_id);
+  if (former_horizon == 0 || range_state.horizon.time == 0) return table.options.gc_grace_seconds;
+  return std::clamp<int64_t>(range_state.horizon.time - former_horizon, 0,
+                             table.options.gc_grace_seconds);
+}
+
 }  // namespace
 
 struct BatchLog::StoredMutation {
@@ -250,7 +261,7 @@ Task<Result<>> BatchLog::delete_record(Record record) {
 }
 
 bool BatchLog::may_resurrect_rows(const convergence::RangePurgeState& state,
-                                  const TableSchema& table, WallSeconds creation_time,
+                                  int64_t gc_grace_seconds, WallSeconds creation_time,
                                   TableId log_table_id) const {
   int64_t passed_time = state.min_replay_time;
   // In an upgraded cluster, no further round passes the batch, so only the horizon counts.
@@ -259,7 +270,7 @@ bool BatchLog::may_resurrect_rows(const convergence::RangePurgeState& state,
     const int64_t margin_seconds = std::chrono::ceil<std::chrono::seconds>(purge_margin_).count();
     passed_time = std::min(passed_time, state.horizon.time + margin_seconds);
   }
-  return passed_time - creation_time > table.options.gc_grace_seconds;
+  return passed_time - creation_time > gc_grace_seconds;
 }
 
 // A settling misses a record that has not reached a quorum, and is only on a disk that it cannot
@@ -290,17 +301,16 @@ Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, const R
     tokens.push_back(compute_token(mutation.key));
     tables.push_back(std::move(table));
   }
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<convergence::ReportedRangeState> reports,
-      co_await run_on_core(0, [&] { return purge_->announce_batch_replay(tokens); }));
+  CO_ASSIGN_OR_RETURN(const convergence::BatchReplayReport report, co_await run_on_core(0, [&] {
+                        return purge_->announce_batch_replay(tokens);
+                      }));
   Result<bool> is_obsolete = false;
   for (size_t index = 0; index < tokens.size(); ++index) {
-    const auto& [state, has_all_replicas] = reports[index];
-    if (may_resurrect_rows(state, *tables[index], batch.creation_time, row.table_id))
-      co_return true;
+    const auto& [state, has_all_replicas] = report.ranges[index];
+    const int64_t grace = compute_effective_grace(report.merged_state, state, *tables[index]);
+    if (may_resurrect_rows(state, grace, batch.creation_time, row.table_id)) co_return true;
     // The round that has raised this fence may have raised the horizon of the other replicas.
-    if (!has_all_replicas && int64_t{state.min_replay_time} - batch.creation_time >
-                                 tables[index]->options.gc_grace_seconds) {
+    if (!has_all_replicas && int64_t{state.min_replay_time} - batch.creation_time > grace) {
       is_obsolete = make_error(ErrorCode::unavailable,
                                "the replay of the batch of time {} needs the purge state of all "
                                "replicas of token {}",
@@ -335,7 +345,7 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
                         return purge_->fetch_range_state(mutation.key.token);
                       }));
   if (state.min_replay_time <= creation_time) co_return status;
-  if (!may_resurrect_rows(state, *table, creation_time, log_table_id)) {
+  if (!may_resurrect_rows(state, table->options.gc_grace_seconds, creation_time, log_table_id)) {
     options.deadline = get_monotonic_time() + write_timeout_;
     options.creation_time = state.min_replay_time;
     // The mutation's own tombstones already count as repaired.

@@ -191,13 +191,28 @@ Task<Result<WallSeconds>> hold_purging(CoreServices& services, const TableList& 
       [&] { return services.purge->hold_tables(table_ids); });
 }
 
-Task<Result<>> check_no_deletion_is_purged(Node& node, const SnapshotOrigin& origin,
-                                           const RestoreTargets& targets, const TableList& tables) {
+// A snapshot of format version 1 may have any range, and may lack a deletion of any age.
+SnapshotOrigin estimate_origin(Node& node, const convergence::PurgeState& state,
+                               const RestoreTarget& target) {
+  SnapshotOrigin origin;
+  origin.placements[target.source->keyspace].ranges.push_back({.delivered_time = 0});
+  // A table without writes may be that of a new cluster that applied the same statements.
+  if (target.source->uuid == target.table->uuid &&
+      state.find_first_write_time(target.table->table_id)) {
+    origin.cluster_id = node.get_services().cluster->get_metadata()->get_topology().cluster_id;
+  }
+  return origin;
+}
+
+Task<Result<>> check_no_deletion_is_purged(Node& node, const RestoreTargets& targets,
+                                           const TableList& tables) {
   CO_ASSIGN_OR_RETURN(const convergence::PurgeState state, co_await call_replicas_with_retries([&] {
                         return fetch_purge_state(node, tables);
                       }));
   for (const auto& [source_id, target] : targets) {
     co_await yield_if_needed();
+    const SnapshotOrigin estimate = estimate_origin(node, state, target);
+    const SnapshotOrigin& origin = target.origin ? *target.origin : estimate;
     if (!may_have_purged_deletions(node, state, origin, *target.source, *target.table)) continue;
     co_return make_error(
         ErrorCode::conflict,
@@ -454,9 +469,8 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
       const RestoreTargets targets,
       match_tables(manifest, *node.get_services().cluster->get_metadata(), request, summary));
   for (const Snapshot& part : chain) CO_RETURN_IF_ERROR(co_await check_data_files(part));
-  if (manifest.origin && !request.allows_purged_deletions) {
-    CO_RETURN_IF_ERROR(
-        co_await check_no_deletion_is_purged(node, *manifest.origin, targets, summary.targets));
+  if (!request.allows_purged_deletions) {
+    CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(node, targets, summary.targets));
   }
 
   RestoreLedger& ledger = node.get_restore_ledger();
@@ -465,6 +479,7 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
                       co_await hold_purging(node.get_services(), summary.targets));
   ProgressCounter progress(request.report_progress);
   RestoreReceipt receipt = make_receipt(manifest, targets, true);
+  co_await ledger.add_earlier_losses(receipt);
   for (const auto& omissions : co_await run_on_all_cores([&]() -> Task<Result<RestoreOmissions>> {
          const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
          FileRestorer restorer(node.get_services(), targets, min_expiry, progress);

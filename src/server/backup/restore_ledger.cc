@@ -5,6 +5,8 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_gate.h"
+#include "convergence/purge/purge_messages.h"
 #include "rpc/rpc_service.h"
 #include "runtime/record_file.h"
 #include "server/backup/table_selection.h"
@@ -14,8 +16,9 @@ namespace widecore::server {
 namespace {
 
 using Receipts = std::vector<RestoreReceipt>;
+using convergence::PermanentLosses;
 
-constexpr RecordFormat kFormat{"WCRESTOR", 3};
+constexpr RecordFormat kFormat{"WCRESTOR", 4};
 constexpr Duration kQueryTimeout = 10s;
 constexpr size_t kPeerCopyCount = 4;
 
@@ -64,6 +67,61 @@ void erase_dropped_targets(Receipts& receipts, const Schema& schema) {
     });
   }
   std::erase_if(receipts, [](const RestoreReceipt& receipt) { return receipt.tables.empty(); });
+}
+
+// A joining node has restored nothing, and does not answer yet.
+std::vector<cluster::NodeInfo> list_queried_peers(const cluster::ClusterMetadata& metadata) {
+  std::vector<cluster::NodeInfo> peers;
+  for (const cluster::NodeInfo& peer : metadata.get_nodes()) {
+    if (peer.id != metadata.get_local_node_id() && peer.is_participant() &&
+        peer.state != cluster::MemberState::joining) {
+      peers.push_back(peer);
+    }
+  }
+  return peers;
+}
+
+// Adds the losses that `peer` knows to `losses`.
+Task<Result<>> fetch_losses(CoreServices& services, rpc::Endpoint peer, PermanentLosses& losses) {
+  CO_ASSIGN_OR_RETURN(const std::optional<convergence::PurgeState> state,
+                      co_await services.rpc->call(peer, convergence::PurgeStateRequest(),
+                                                  get_monotonic_time() + kQueryTimeout));
+  if (!state) co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
+  losses.merge(PermanentLosses(state->get_permanent_losses()));
+  co_return Result<>();
+}
+
+Task<Result<Receipts>> fetch_receipts_and_losses(CoreServices& services, rpc::Endpoint peer,
+                                                 PermanentLosses& losses) {
+  CO_RETURN_IF_ERROR(co_await fetch_losses(services, peer, losses));
+  co_return co_await services.rpc->call(peer, ReceiptQuery(), get_monotonic_time() + kQueryTimeout);
+}
+
+bool overlaps_restored_ranges(const convergence::PermanentLoss& loss, const SnapshotOrigin& origin,
+                              const RestoredTable& table) {
+  const auto placement = origin.placements.find(table.source_keyspace);
+  if (!loss.table_ids.contains(table.target_id) || placement == origin.placements.end()) {
+    return false;
+  }
+  return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
+    return std::ranges::any_of(
+        loss.spans, [&](storage::TokenSpan span) { return span.overlaps_span(range.span); });
+  });
+}
+
+Task<> invalidate_lost_restores(Receipts& receipts, const PermanentLosses& losses) {
+  for (RestoreReceipt& receipt : receipts) {
+    if (!receipt.origin) continue;
+    for (RestoredTable& table : receipt.tables) {
+      for (const auto& [id, loss] : losses) {
+        if (!table.earlier_loss_ids.contains(id) &&
+            overlaps_restored_ranges(loss, *receipt.origin, table)) {
+          table.is_finished = false;
+        }
+      }
+      co_await yield_if_needed();
+    }
+  }
 }
 
 }  // namespace
@@ -119,20 +177,33 @@ Task<Result<>> RestoreLedger::record_receipt(RestoreReceipt receipt) {
   co_return Result<>();
 }
 
+// A loss that only an unreachable node knows will count as a later one.
+Task<> RestoreLedger::add_earlier_losses(RestoreReceipt& receipt) {
+  CoreServices& services = node_.get_services();
+  PermanentLosses losses = services.purge_gate->get_state().get_permanent_losses();
+  std::vector<Task<Result<>>> queries;
+  for (const cluster::NodeInfo& peer : list_queried_peers(*services.cluster->get_metadata())) {
+    if (!services.cluster->is_node_up(peer.id)) continue;
+    queries.push_back(fetch_losses(services, peer.get_endpoint(), losses));
+  }
+  std::ignore = co_await when_all(std::move(queries));
+  for (RestoredTable& table : receipt.tables) {
+    for (const auto& [id, loss] : losses) {
+      if (loss.table_ids.contains(table.target_id)) table.earlier_loss_ids.insert(id);
+    }
+  }
+}
+
 Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
   ClusterReceipts collected;
   CO_ASSIGN_OR_RETURN(collected.receipts, co_await load_receipts());
   CoreServices& services = node_.get_services();
-  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  PermanentLosses losses = services.purge_gate->get_state().get_permanent_losses();
   std::vector<IpAddress> addresses;
   std::vector<Task<Result<Receipts>>> queries;
-  for (const cluster::NodeInfo& peer : metadata->get_nodes()) {
-    if (peer.id == metadata->get_local_node_id() || !peer.is_participant()) continue;
-    // It has restored nothing, and does not answer yet.
-    if (peer.state == cluster::MemberState::joining) continue;
+  for (const cluster::NodeInfo& peer : list_queried_peers(*services.cluster->get_metadata())) {
     addresses.push_back(peer.address.ip);
-    queries.push_back(services.rpc->call(peer.get_endpoint(), ReceiptQuery(),
-                                         get_monotonic_time() + kQueryTimeout));
+    queries.push_back(fetch_receipts_and_losses(services, peer.get_endpoint(), losses));
   }
   auto address = addresses.begin();
   for (Result<Receipts>& response : co_await when_all(std::move(queries))) {
@@ -143,6 +214,7 @@ Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
     }
     ++address;
   }
+  co_await invalidate_lost_restores(collected.receipts, losses);
   co_return collected;
 }
 

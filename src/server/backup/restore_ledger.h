@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,8 +30,11 @@ struct RestoredTable {
   // Format version 1 has none of the following.
   std::map<ColumnId, SourceColumn> source_columns;
   ColumnId next_source_column_id = 0;
+  // The PurgeState::get_permanent_losses() of the target that preceded the restore. From format
+  // version 4 on.
+  std::set<uint64_t> earlier_loss_ids;
   WIDECORE_FIELDS(source_keyspace, source_id, target_id, absent_columns, is_finished,
-                  source_columns, next_source_column_id)
+                  source_columns, next_source_column_id, earlier_loss_ids)
 };
 
 // The tables that a node has begun to restore from one snapshot.
@@ -53,8 +57,12 @@ class RestoreLedger {
   // Starts answering the other nodes.
   explicit RestoreLedger(Node& node);
 
-  // Errors of both: those of the file.
+  // Sets the earlier_loss_ids of each table. Call it before the first write of the restore.
+  Task<> add_earlier_losses(RestoreReceipt& receipt);
+  // Errors: those of the file.
   Task<Result<>> record_receipt(RestoreReceipt receipt);
+  // A table is returned as unfinished if all replicas have since lost a span of its snapshot.
+  // Errors: those of the file.
   Task<Result<ClusterReceipts>> collect_receipts();
 
  private:

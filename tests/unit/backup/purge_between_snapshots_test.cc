@@ -2,6 +2,7 @@
 
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_service.h"
+#include "server/backup/snapshot_format.h"
 #include "unit/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -13,6 +14,31 @@ using testing::IsEmpty;
 
 constexpr std::string_view kSelectAll = "SELECT JSON * FROM ks.t";
 constexpr std::string_view kOutdatedMessage = "may lack deletions";
+
+// Gives the snapshot "backup" the content of format version 4.
+Task<Result<>> remove_snapshot_horizons() {
+  CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot("/data", "backup"));
+  snapshot.manifest.origin->gc_grace_seconds.clear();
+  for (ReplicatedRange& range : snapshot.manifest.origin->placements.at("ks").ranges) {
+    range = {range.span, range.replicas};
+  }
+  co_return co_await write_snapshot_manifest(snapshot);
+}
+
+// Copies the snapshot "backup" to "legacy", with the content of format version 1.
+Task<Result<>> copy_snapshot_without_origin() {
+  CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await load_snapshot("/data", "backup"));
+  const Snapshot copy{"/data/snapshots/legacy",
+                      {snapshot.manifest.schema, snapshot.manifest.data_file_sizes}};
+  CO_RETURN_IF_ERROR(co_await create_directories(copy.directory));
+  CO_ASSIGN_OR_RETURN(auto input, co_await SnapshotFile<SnapshotRecord>::open(snapshot, 0));
+  CO_ASSIGN_OR_RETURN(auto output, co_await SnapshotFile<SnapshotRecord>::create(copy, 0));
+  while (!input.is_at_end()) {
+    CO_ASSIGN_OR_RETURN(SnapshotRecord record, co_await input.read_next_record());
+    CO_RETURN_IF_ERROR(co_await output.append_record(std::move(record)));
+  }
+  co_return co_await write_snapshot_manifest(copy);
+}
 
 class PurgeBetweenSnapshotsTest : public BackupFixture {
  protected:
@@ -34,6 +60,47 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
     for (const size_t index : {0, 1}) take_snapshot(index);
     execute_queries({"TRUNCATE ks.t"});
     run_on_all_nodes("restore", {{"name", "backup"}});
+  }
+  // Updates ks.u during two of its snapshots. An earlier release neither freezes nor records their
+  // horizons.
+  void restore_slow_backup(bool is_earlier_release) {
+    create_table(200, 50'000);
+    // The slow snapshots read this table last.
+    execute_queries(
+        {"CREATE TABLE ks.u (k int PRIMARY KEY, a int, b int, s set<int>) WITH gc_grace_seconds = "
+         "0",
+         "INSERT INTO ks.u (k, a, b, s) VALUES (1, 1, 1, {1})"});
+    run_on_all_nodes("compact");
+    take_snapshot(2);
+    int finished_count = 0;
+    for (const size_t index : {0, 1}) {
+      cluster_.get_machine(index).get_disk().get_options().max_latency = 100ms;
+      cluster_.get_client_machine().spawn_task([&, index]() -> Task<> {
+        AdminArguments arguments = {{"name", "backup"}};
+        EXPECT_OK(co_await call_command(index, "snapshot", arguments));
+        ++finished_count;
+      });
+    }
+    simulation_.run_for(500ms);
+    if (is_earlier_release) {
+      for (const size_t index : {0, 1})
+        cluster_.get_first_core(index).purge_gate->unfreeze_horizons();
+    }
+    execute_queries({"UPDATE ks.u SET a = 2, b = null, s = {2} WHERE k = 1"});
+    simulation_.run_for(8s);
+    for (const size_t index : {0, 1}) ASSERT_OK(run_command(index, "compact"));
+    ASSERT_EQ(finished_count, 0);
+    ASSERT_TRUE(simulation_.run_until([&] { return finished_count == 2; }, 5min));
+    for (const size_t index : {0, 1}) {
+      cluster_.get_machine(index).get_disk().get_options().max_latency = 100us;
+    }
+    if (is_earlier_release) {
+      for (const size_t index : {0, 1, 2}) {
+        ASSERT_OK(simulation_.run_task(cluster_.get_machine(index), remove_snapshot_horizons));
+      }
+    }
+    execute_queries({"TRUNCATE ks.u"});
+    run_on_all_nodes("restore", {{"name", "backup"}, {"table", "ks.u"}});
   }
 };
 
@@ -117,36 +184,35 @@ TEST_F(PurgeBetweenSnapshotsTest, StatementWithoutItsNullIsNotComplete) {
 }
 
 TEST_F(PurgeBetweenSnapshotsTest, SlowSnapshotsThatStartTogetherKeepTheirTombstones) {
-  create_table(200, 50'000);
-  // The slow snapshots read this table last.
-  execute_queries(
-      {"CREATE TABLE ks.u (k int PRIMARY KEY, a int, b int, s set<int>) WITH gc_grace_seconds = 0",
-       "INSERT INTO ks.u (k, a, b, s) VALUES (1, 1, 1, {1})"});
-  run_on_all_nodes("compact");
-  take_snapshot(2);
-  int finished_count = 0;
-  for (const size_t index : {0, 1}) {
-    cluster_.get_machine(index).get_disk().get_options().max_latency = 100ms;
-    cluster_.get_client_machine().spawn_task([&, index]() -> Task<> {
-      AdminArguments arguments = {{"name", "backup"}};
-      EXPECT_OK(co_await call_command(index, "snapshot", arguments));
-      ++finished_count;
-    });
-  }
-  simulation_.run_for(500ms);
-  execute_queries({"UPDATE ks.u SET a = 2, b = null, s = {2} WHERE k = 1"});
-  simulation_.run_for(8s);
-  for (const size_t index : {0, 1}) ASSERT_OK(run_command(index, "compact"));
-  ASSERT_EQ(finished_count, 0);
-  ASSERT_TRUE(simulation_.run_until([&] { return finished_count == 2; }, 5min));
-  for (const size_t index : {0, 1}) {
-    cluster_.get_machine(index).get_disk().get_options().max_latency = 100us;
-  }
-  execute_queries({"TRUNCATE ks.u"});
-  run_on_all_nodes("restore", {{"name", "backup"}, {"table", "ks.u"}});
+  ASSERT_NO_FATAL_FAILURE(restore_slow_backup(/*is_earlier_release=*/false));
   EXPECT_THAT(select_rows("SELECT JSON * FROM ks.u"),
               ElementsAre(R"({"k": 1, "a": 2, "b": null, "s": [2]})"));
   EXPECT_EQ(get_command_error(0, "check-restore", {{"table", "ks.u"}}), "");
+}
+
+// A known issue: the manifest of an earlier release does not record when its snapshot ended.
+TEST_F(PurgeBetweenSnapshotsTest, KnownIssuePurgeDuringASnapshotOfAnEarlierReleaseIsUndetected) {
+  ASSERT_NO_FATAL_FAILURE(restore_slow_backup(/*is_earlier_release=*/true));
+  ASSERT_THAT(select_rows("SELECT JSON * FROM ks.u"),
+              ElementsAre(R"({"k": 1, "a": 2, "b": 1, "s": [1, 2]})"));
+  const std::string error = get_command_error(0, "check-restore", {{"table", "ks.u"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error, ""), "error");
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, SnapshotWithoutAnOriginReturnsNoPurgedRow) {
+  create_row();
+  take_snapshot(0);
+  ASSERT_OK(simulation_.run_task(cluster_.get_machine(0), copy_snapshot_without_origin));
+  purge_row();
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "legacy"}}),
+              HasSubstr("--allow-purged-deletions"));
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+  execute_queries({"TRUNCATE ks.t"});
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    simulation_.run_for(20s);
+    ASSERT_OK(run_command(0, "restore", {{"name", "legacy"}}));
+  }
+  EXPECT_THAT(select_rows(kSelectAll), testing::SizeIs(1));
 }
 
 TEST_F(PurgeBetweenSnapshotsTest, BackupUnderTheSnapshotOfALaterTruncateIsNotComplete) {
@@ -333,6 +399,44 @@ TEST_F(PurgeBetweenSnapshotsTest, OldSnapshotIsRestoredIntoATableWithOnlyRecentW
   run_on_all_nodes("restore", {{"name", "backup"}});
   EXPECT_EQ(get_command_error(0, "check-restore"), "");
   EXPECT_THAT(select_rows(kSelectAll), testing::SizeIs(2));
+}
+
+class PartialHoldTest : public BackupFixture {
+ protected:
+  PartialHoldTest() : BackupFixture(3, 1) {}
+};
+
+TEST_F(PartialHoldTest, HoldThatIsLearnedFromAPeerHidesNoPurge) {
+  constexpr int kRowCount = 30;
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY)"});
+  for (int key = 0; key < kRowCount; ++key) {
+    ASSERT_OK(send_query(fmt::format("INSERT INTO ks.t (k) VALUES ({})", key)));
+  }
+  run_on_all_nodes("snapshot", {{"name", "backup"}});
+  // A restore through node 1 is interrupted when only node 0 has stored its hold.
+  const NodeId holder = get_metadata().get_local_node_id();
+  const convergence::PurgeStateRequest request{
+      {get_metadata().get_schema().find_table("ks", "t")->table_id}};
+  ASSERT_OK(simulation_.run_task(cluster_.get_machine(1), [&] {
+    return cluster_.get_first_core(1).rpc->call(get_metadata().get_node(holder).get_endpoint(),
+                                                request, get_monotonic_time() + 10s);
+  }));
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0"});
+  for (int key = 0; key < kRowCount; ++key) {
+    ASSERT_OK(send_query(fmt::format("DELETE FROM ks.t WHERE k = {}", key)));
+  }
+  simulation_.run_for(20s);
+  run_on_all_nodes("compact");
+  for (const size_t index : {1, 2}) {
+    ASSERT_OK(simulation_.run_task(cluster_.get_machine(index), [&] {
+      return cluster_.get_first_core(index).purge->learn_from_peer(holder);
+    }));
+  }
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 864000"});
+  simulation_.run_for(1s);
+  EXPECT_THAT(get_command_error(1, "restore", {{"name", "backup"}}),
+              HasSubstr("--allow-purged-deletions"));
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -46,11 +44,66 @@ TEST_F(RestoreReceiptTest, SnapshotIsMissingAfterTheLossOfItsOnlyReplica) {
   EXPECT_EQ(select_rows("SELECT JSON k FROM ks.t").size(), kRowCount);
 }
 
-// A known issue: an accepted data loss invalidates no receipt of another node.
-TEST_F(RestoreReceiptTest, KnownIssueRestoreThroughAnotherNodeIsCompleteAfterADataLoss) {
+TEST_F(RestoreReceiptTest, DataLossInvalidatesTheRestoreThroughAnotherNode) {
   ASSERT_NO_FATAL_FAILURE(restore_and_wipe_disk(0));
-  const std::string error = get_command_error(0, "check-restore");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error, ""), "error");
+  EXPECT_THAT(get_command_error(0, "check-restore"), testing::HasSubstr("Missing token ranges"));
+  // The record of the loss is durable, and moves with the ranges.
+  cluster_.get_machine(2).cut_power();
+  start_node(2);
+  simulation_.run_for(5s);
+  ASSERT_OK(run_command(2, "decommission"));
+  simulation_.run_for(5s);
+  EXPECT_THAT(get_command_error(0, "check-restore"), testing::HasSubstr("Missing token ranges"));
+  ASSERT_OK(run_command(0, "restore", {{"name", "copy"}}));
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+  EXPECT_EQ(select_rows("SELECT JSON k FROM ks.t").size(), kRowCount);
+}
+
+// Node 0 has restored all snapshots.
+class TwoReplicaReceiptTest : public BackupFixture {
+ protected:
+  TwoReplicaReceiptTest() : BackupFixture(5, 2) {}
+
+  void SetUp() override {
+    BackupFixture::SetUp();
+    create_table(10 * kRowCount);
+    execute_queries(
+        {"CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', "
+         "'replication_factor': 3}",
+         "CREATE TABLE other.t (k int PRIMARY KEY)"});
+    run_on_all_nodes("snapshot", {{"name", "backup"}});
+    execute_queries({"TRUNCATE ks.t"});
+    const std::string directory = "/data/snapshots/backup";
+    for (const size_t index : cluster_.list_active_nodes()) {
+      const SimulatedDisk& disk = cluster_.get_machine(index).get_disk();
+      const std::string name = fmt::format("copy{}", index);
+      for (const std::string& path : disk.list_files(directory)) {
+        cluster_.get_machine(0).get_disk().write_file(
+            "/data/snapshots/" + name + path.substr(directory.size()), *disk.read_file(path));
+      }
+      ASSERT_OK(run_command(0, "restore", {{"name", name}}));
+    }
+  }
+
+  void wipe_disks(std::initializer_list<size_t> indexes) {
+    for (const size_t index : indexes) {
+      cluster_.get_machine(index).cut_power();
+      cluster_.get_machine(index).get_disk().wipe_contents();
+    }
+    cluster_.start_all_nodes();
+    for (const size_t index : indexes) start_node(index);
+    simulation_.run_for(5s);
+  }
+};
+
+TEST_F(TwoReplicaReceiptTest, OnlyTheLossOfAllReplicasInvalidatesARestore) {
+  wipe_disks({1});
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+  // These nodes rebuild from each other, without accept-data-loss.
+  wipe_disks({3, 4});
+  ASSERT_LT(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
+  EXPECT_THAT(get_command_error(0, "check-restore"), testing::HasSubstr("Missing token ranges"));
+  EXPECT_EQ(get_command_error(0, "check-restore", {{"keyspace", "other"}}), "");
 }
 
 }  // namespace

@@ -356,7 +356,7 @@ TEST_F(BatchPurgeTest, RecordOnAStoppedNodeResurrectsNothingAfterTheGracePeriodI
   EXPECT_EQ(count_partition_rows(deleted_keys), 0);
 }
 
-TEST_F(BatchPurgeTest, KnownIssueRecordOnAReturningDiskResurrectsRowsAfterTheGracePeriodIsRaised) {
+TEST_F(BatchPurgeTest, RecordOnAReturningDiskResurrectsNothingAfterTheGracePeriodIsRaised) {
   std::vector<int> deleted_keys;
   hide_records_during(
       [&] {
@@ -369,7 +369,30 @@ TEST_F(BatchPurgeTest, KnownIssueRecordOnAReturningDiskResurrectsRowsAfterTheGra
       },
       /*batch_count=*/24);
   restart_stopped_nodes();
-  const int resurrected_row_count = count_partition_rows(deleted_keys);
+  EXPECT_EQ(count_partition_rows(deleted_keys), 0);
+  EXPECT_EQ(count_rows("b > 0"), 0);
+  EXPECT_GE(count_discarded_mutations(), kPartitionCount);
+}
+
+// A known issue: only the arrival time of a batch is compared with the purge horizon.
+TEST_F(BatchPurgeTest, KnownIssueRecordWithOldTimestampsOnAReturningDiskResurrectsRows) {
+  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 90"));
+  const Timestamp timestamp =
+      simulation_.run_task(*machines_[0], get_wall_microseconds) + to_microseconds(1h);
+  for (int key = 0; key < kPartitionCount; ++key) {
+    ASSERT_OK(execute_query(
+        fmt::format("DELETE FROM k.t USING TIMESTAMP {} WHERE p = {}", timestamp, key)));
+  }
+  simulation_.run_for(70s);
+  hide_records_during(
+      [&] {
+        fail_settling({1, 2, 3});
+        restart_stopped_nodes();
+        compact_nodes();
+      },
+      /*batch_count=*/24);
+  restart_stopped_nodes();
+  const int resurrected_row_count = count_rows("b > 0");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resurrected_row_count, 0), "resurrected_row_count");
 }
 
