@@ -82,9 +82,14 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
       });
     }
     simulation_.run_for(500ms);
+    // These copies keep the frozen gates alive for the reads in progress.
+    std::vector<convergence::PurgeGate> gate_copies;
     if (is_earlier_release) {
-      for (const size_t index : {0, 1})
-        cluster_.get_first_core(index).purge_gate->unfreeze_horizons();
+      for (const size_t index : {0, 1}) {
+        convergence::PurgeGate& gate = *cluster_.get_first_core(index).purge_gate;
+        gate_copies.push_back(gate);
+        gate.unfreeze_horizons();
+      }
     }
     execute_queries({"UPDATE ks.u SET a = 2, b = null, s = {2} WHERE k = 1"});
     simulation_.run_for(8s);

@@ -1,3 +1,4 @@
+#include "cluster/cluster_metadata.h"
 #include "unit/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -85,7 +86,21 @@ class TwoReplicaReceiptTest : public BackupFixture {
     }
   }
 
-  void wipe_disks(std::initializer_list<size_t> indexes) {
+  // Returns the indexes of the replicas of a range of ks that node 0 does not replicate.
+  std::vector<size_t> find_remote_replicas() const {
+    const auto replica_map = get_metadata().find_replica_map("ks");
+    for (const Token token : replica_map->get_ring().get_tokens()) {
+      std::vector<size_t> indexes = {1, 2, 3, 4};
+      std::erase_if(indexes, [&](size_t index) {
+        return std::ranges::count(replica_map->get_replicas(token),
+                                  get_metadata(index).get_local_node_id()) == 0;
+      });
+      if (indexes.size() == 2) return indexes;
+    }
+    return {};
+  }
+
+  void wipe_disks(const std::vector<size_t>& indexes) {
     for (const size_t index : indexes) {
       cluster_.get_machine(index).cut_power();
       cluster_.get_machine(index).get_disk().wipe_contents();
@@ -100,7 +115,7 @@ TEST_F(TwoReplicaReceiptTest, OnlyTheLossOfAllReplicasInvalidatesARestore) {
   wipe_disks({1});
   EXPECT_EQ(get_command_error(0, "check-restore"), "");
   // These nodes rebuild from each other, without accept-data-loss.
-  wipe_disks({3, 4});
+  wipe_disks(find_remote_replicas());
   ASSERT_LT(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
   EXPECT_THAT(get_command_error(0, "check-restore"), testing::HasSubstr("Missing token ranges"));
   EXPECT_EQ(get_command_error(0, "check-restore", {{"keyspace", "other"}}), "");
