@@ -117,7 +117,8 @@ bool FailureDetector::uses_schema(NodeId id, uint64_t change_count) const {
 uint64_t FailureDetector::get_min_change_count() const {
   uint64_t change_count = get_change_count(local_node_id_);
   for (const NodeInfo& node : replica_.get_topology().nodes) {
-    if (node.is_participant()) change_count = std::min(change_count, get_change_count(node.id));
+    if (node.state == MemberState::removed) continue;
+    change_count = std::min(change_count, get_change_count(node.id));
   }
   return change_count;
 }

@@ -29,7 +29,7 @@ class FailureDetector {
   // Whether the node is known to have a schema with at least `change_count` on all cores and on
   // disk.
   bool has_schema(NodeId id, uint64_t change_count) const;
-  // The greatest count for which has_schema() holds for every participant.
+  // The greatest count for which has_schema() holds for every node whose removal is not final.
   uint64_t get_min_change_count() const;
   // Waits until every participant that is up and not suspected uses a schema with at least
   // `change_count`, saved or not, or until `deadline`.

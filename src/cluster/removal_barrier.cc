@@ -78,18 +78,23 @@ std::optional<Removal> find_write_redefinition(const SchemaChange& change,
   return redefinition;
 }
 
+std::string format_replica(const NodeInfo& node) {
+  return format_socket_address(node.address) +
+         (node.state == MemberState::removing ? " (until its removal or replacement ends)" : "");
+}
+
 std::string format_addresses(const Topology& topology, std::span<const NodeId> ids) {
   std::vector<std::string> addresses;
-  for (const NodeId id : ids)
-    addresses.push_back(format_socket_address(topology.nodes[id].address));
+  for (const NodeId id : ids) addresses.push_back(format_replica(topology.nodes[id]));
   return fmt::format("{}", fmt::join(addresses, ", "));
 }
 
-std::vector<NodeId> select_participants(const Topology& topology,
-                                        const std::function<bool(NodeId)>& is_selected) {
+// Includes nodes that are being removed, because a cancellation makes them replicas again.
+std::vector<NodeId> select_members(const Topology& topology,
+                                   const std::function<bool(NodeId)>& is_selected) {
   std::vector<NodeId> ids;
   for (const NodeInfo& node : topology.nodes) {
-    if (node.is_participant() && is_selected(node.id)) ids.push_back(node.id);
+    if (node.state != MemberState::removed && is_selected(node.id)) ids.push_back(node.id);
   }
   return ids;
 }
@@ -173,8 +178,8 @@ Task<> RemovalBarrier::fetch_peer_removals() {
     });
   };
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
-  std::vector<NodeId> peers = select_participants(*topology, [&](NodeId id) {
-    return failure_detector_.is_node_up(id) &&
+  std::vector<NodeId> peers = select_members(*topology, [&](NodeId id) {
+    return topology->nodes[id].is_participant() && failure_detector_.is_node_up(id) &&
            !transport_.is_local(topology->nodes[id].get_endpoint());
   });
   std::ranges::shuffle(peers, get_random());
@@ -264,7 +269,7 @@ Task<std::set<NodeId>> RemovalBarrier::list_unreachable_nodes() {
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
   WaitGroup queries;
   for (const NodeInfo& node : topology->nodes) {
-    if (!node.is_participant()) continue;
+    if (node.state == MemberState::removed) continue;
     if (failure_detector_.is_node_up(node.id)) {
       queries.spawn(query_node(node.id, node.get_endpoint()));
     } else {
@@ -395,7 +400,7 @@ std::optional<Removal> RemovalBarrier::describe_truncation(const QualifiedName& 
 
 Task<std::string> RemovalBarrier::format_replicas(const Removal& removal,
                                                   NodePredicate is_selected) {
-  std::vector<NodeId> ids = select_participants(replica_.get_topology(), is_selected);
+  std::vector<NodeId> ids = select_members(replica_.get_topology(), is_selected);
   if (!ids.empty() && !removal.placements.empty()) {
     const Placements placements = co_await compute_placements(removal);
     std::vector<uint8_t> is_replica(placements.topology->nodes.size());
@@ -418,7 +423,7 @@ Task<> RemovalBarrier::query_fence_support() {
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
   WaitGroup queries;
   for (const NodeInfo& node : topology->nodes) {
-    if (node.is_participant() && failure_detector_.is_node_up(node.id) &&
+    if (node.state != MemberState::removed && failure_detector_.is_node_up(node.id) &&
         !has_fence_support(node.id)) {
       queries.spawn(query_node(node.id, node.get_endpoint()));
     }
@@ -434,8 +439,7 @@ bool RemovalBarrier::has_fence_support(NodeId id) const {
 
 Task<std::vector<NodeId>> RemovalBarrier::find_unfenced_quorum(const Placements& placements,
                                                                NodePredicate is_fenced) {
-  std::vector<NodeId> unfenced_nodes =
-      select_participants(*placements.topology, std::not_fn(is_fenced));
+  std::vector<NodeId> unfenced_nodes = select_members(*placements.topology, std::not_fn(is_fenced));
   if (placements.replica_maps.empty()) co_return unfenced_nodes;
   for (const auto& placement : placements.replica_maps) {
     co_await yield_if_needed();
@@ -450,8 +454,7 @@ Error RemovalBarrier::describe_timeout(std::span<const NodeId> quorum,
                                        uint64_t change_count) const {
   std::vector<std::string> replicas;
   for (const NodeId id : quorum) {
-    replicas.push_back(fmt::format("{} ({})",
-                                   format_socket_address(replica_.get_topology().nodes[id].address),
+    replicas.push_back(fmt::format("{} ({})", format_replica(replica_.get_topology().nodes[id]),
                                    failure_detector_.has_schema(id, change_count)
                                        ? "is unreachable, or runs a version that needs all nodes "
                                          "to confirm it"
