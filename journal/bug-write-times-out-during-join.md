@@ -24,3 +24,17 @@ then waited for metadata that was newer than its own, and repeated the write wit
 **Failed attempt.** Two simulated joins under load did not hit the window, so the test constructs the newer map.
 
 **Test.** `JoiningNodeTest.OwningCoreWaitsForTheEpochOfTheReplicaMap`.
+
+## The new node had not started
+
+**Found by** an independent model that tested joins. For up to 32 ms after an admission, writes that needed the new node were unavailable or timed out at once:
+at `ALL`, with one or two replicas, or at `QUORUM` with one of three down. 0.2.0 has the bug.
+
+**Cause.** Writes include a node from its admission. It serves them, and is marked up, only once it has received and saved that admission.
+
+**Fix.** Before it is planned, a write that needs such a node waits for it, for at most three quarters of its remaining time, and only within 5 s of the admission.
+Quorums are unchanged, and a write for which the other replicas suffice does not wait.
+
+**Cost.** If the node crashes at its admission, those writes are unavailable only after that wait. In these 5 s, writes are planned twice.
+
+**Tests.** `RequiredJoiningNodeTest.*`. With real processes, no write failed in 12 joins; before, writes failed in 11 of 12.

@@ -78,7 +78,7 @@ struct Coordinator::Components {
   HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate)};
 
   HeldRequests held_requests{cluster};
-  RequestPlanner planner{directory, gate, metrics};
+  RequestPlanner planner{cluster, directory, gate, metrics};
   ReadRoundFactory read_rounds{rpc, selector, deliveries, gate, metrics};
   Forwarder forwarder{planner, read_rounds};
 

@@ -68,10 +68,13 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
                                                     const PartitionKey& key, Operation operation,
                                                     Bytes encoded_operation,
                                                     RequestOptions options) {
+  const bool is_write = operation == Operation::write;
+  if (is_write && replica_map.get_next_placement() != nullptr) [[unlikely]] {
+    co_await planner_.wait_for_admitted_nodes(replica_map, key.token, options);
+  }
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(planner_.plan_request(replica_map, key, options, operation, plan));
   if (options.is_replay) prefer_upgraded_replicas(replica_map.get_replicas(key.token), plan);
-  const bool is_write = operation == Operation::write;
 
   size_t send_count = 0;
   RemoteRequest request([&](ByteBuffer& output, const PlannedReplica& /*receiver*/) {

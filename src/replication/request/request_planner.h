@@ -8,8 +8,14 @@ namespace widecore::replication {
 // Chooses the replicas of a client's request, or refuses it before anything is sent.
 class RequestPlanner {
  public:
-  RequestPlanner(ReplicaDirectory& directory, RequestGate& gate, ReplicationMetrics& metrics)
-      : directory_(directory), gate_(gate), metrics_(metrics) {}
+  RequestPlanner(cluster::ClusterService& cluster, ReplicaDirectory& directory, RequestGate& gate,
+                 ReplicationMetrics& metrics);
+
+  // Writes include a node from its admission, but it serves them only once it has saved that. Waits
+  // while a write needs such a node, for a part of the remaining time at most. Call before
+  // plan_request() if `replica_map` has a next placement.
+  Task<> wait_for_admitted_nodes(const ReplicaMap& replica_map, Token token,
+                                 RequestOptions request);
 
   // Like ReplicaDirectory::plan_request(), with the errors of RequestGate::check_table(), and with
   // `timeout` if the deadline has passed.
@@ -28,9 +34,16 @@ class RequestPlanner {
   }
 
  private:
+  bool is_starting(const PlannedReplica& target) const;
+  bool needs_starting_node(const ReplicaMap& replica_map, Token token,
+                           ConsistencyLevel consistency);
+
+  cluster::ClusterService& cluster_;
   ReplicaDirectory& directory_;
   RequestGate& gate_;
   ReplicationMetrics& metrics_;
+  // By node id, the time until which a new node that is not live counts as starting.
+  std::vector<MonotonicTime> start_deadlines_;
 };
 
 }  // namespace widecore::replication

@@ -55,6 +55,9 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     CO_RETURN_IF_ERROR(
         co_await size_limits_.validate_size(replica_map, mutation, options.deadline));
   }
+  if (replica_map.get_next_placement() != nullptr) [[unlikely]] {
+    co_await planner_.wait_for_admitted_nodes(replica_map, mutation.key.token, options);
+  }
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(
       planner_.plan_request(replica_map, mutation.key, options, Operation::write, plan));
