@@ -374,6 +374,10 @@ TEST_F(MembershipTest, KnownIssueRepairFailsForRangesThatAreBeingCopied) {
     return transition && transition->stage == cluster::TransitionStage::copy;
   };
   ASSERT_TRUE(simulation_.run_until(is_copying, 1min));
+  // A disk that is slow earlier would delay the start, so that the node counts as down.
+  const NodeId joining_id = get_topology().nodes.back().id;
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return first_cores_[0]->cluster->is_node_up(joining_id); }, 1min));
   DiskOptions& disk = machines_[joining]->get_disk().get_options();
   disk.min_latency = disk.max_latency = 500ms;
   simulation_.run_for(1s);
