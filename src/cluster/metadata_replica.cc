@@ -51,6 +51,8 @@ void MetadataReplica::start(Listener listener) {
 void MetadataReplica::install_state(MetadataState state) {
   if (state.epoch <= state_.epoch) return;
   removals_.record_removals({state_.schema, state_.topology}, *state.schema);
+  // The state of an earlier release has no creations.
+  state.creations.add_missing_entries(state_.creations, *state.schema);
   state_ = std::move(state);
   apply_address_claims();
   recent_entries_.clear();

@@ -60,6 +60,18 @@ void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& 
   }
 }
 
+void CreationIndex::add_missing_entries(const CreationIndex& older, const Schema& schema) {
+  for (const auto& [keyspace_name, older_keyspace] : older.keyspaces_) {
+    if (schema.find_keyspace(keyspace_name) == nullptr) continue;
+    KeyspaceEntry& keyspace = keyspaces_[keyspace_name];
+    if (keyspace.keyspace.epoch == 0) keyspace.keyspace = older_keyspace.keyspace;
+    for (const auto& [name, table] : older_keyspace.tables) {
+      if (schema.find_table(keyspace_name, name) != nullptr)
+        keyspace.tables.try_emplace(name, table);
+    }
+  }
+}
+
 bool CreationIndex::is_superseded(const SchemaChange& change, int64_t client_timestamp,
                                   MonotonicTime arrival_time,
                                   std::span<const Creation> recent_changes) const {

@@ -33,6 +33,9 @@ class CreationIndex {
   // Call for each applied `change`, with the schema from before it.
   void record_change(const Schema& old_schema, const SchemaChange& change, Creation creation);
 
+  // Copies the entries of `older` that this index lacks, for the objects that `schema` has.
+  void add_missing_entries(const CreationIndex& older, const Schema& schema);
+
   // Whether a statement that its client sent no earlier than `change` has created an object that
   // `change` discards, or has preceded its creation. `recent_changes` are the known entries for the
   // target of `change`. They include a repetition whose object another client has created again.
