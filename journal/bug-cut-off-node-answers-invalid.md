@@ -21,3 +21,6 @@ A majority has saved each successful change, so one of them has it. If too few a
 
 **Regression.** An independent model that tested loads found that the Java driver could not connect while most voters were down: it reads `system.peers` only after Invalid for `system.peers_v2`.
 The voters are now asked only if the compilation has looked up a keyspace that is not a system keyspace. Test: `ClientAvailabilityTest.IsolatedNodeReportsSchemaIndependentErrorsAsInvalid`.
+
+**`system_auth` and `system_traces`.** A model's reading of the code found that invalid statements on them get Unavailable too, which three processes confirmed. Neither name is reserved: a client can create
+such a keyspace, so a cut-off node may have missed it. Reserving the names would refuse statements that 0.2.0 accepts, so this stays a case of the cost above.
