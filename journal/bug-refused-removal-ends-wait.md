@@ -20,8 +20,7 @@ give the voter's reason; they used to say only that there was no leader.
 
 Ending the wait during a cleanup and repeating the removal afterwards was rejected: a cleanup can stall, and the command would then fail with the log already forked.
 
-**What remains.** The check and the commit are two steps, since no election may precede the check. A removal that has passed the check can still time out or lose against a concurrent change. The voters have then
-acted on a valid statement that the node is dead, as after a successful removal. A join request is checked by each voter alone.
+The check and the commit were still two steps. A [later fix](bug-failed-removal-forks-log.md) made the removal the first entry of the next leader.
 
 **Cost.** One more request to each voter and to each member that is down. If voters wait for a node that died during a cleanup, `recover-metadata-quorum` must precede its removal or replacement.
 

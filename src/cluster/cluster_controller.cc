@@ -132,7 +132,7 @@ Task<Result<>> ClusterController::take_over_identity(NodeIdentity identity) {
     co_await save_identity();
   }
   CO_RETURN_IF_ERROR(co_await member_->address_tracker.fence_predecessor(
-      identity.has_predecessor_data, member_->raft.get_witnesses().get_lost_nodes()));
+      identity.has_predecessor_data, member_->raft.get_dead_nodes()));
   identity = {identity.cluster_id};
   co_await save_identity();
   co_return Result<>();
@@ -210,10 +210,25 @@ Task<Result<>> ClusterController::change_topology(const TopologyChange& change) 
   const auto* removal = std::get_if<RemoveNodes>(&change);
   if (removal == nullptr) co_return co_await member_->log_client.change_topology(change);
   const Result<> check = co_await check_removal(*removal);
-  if (check) co_await call_remaining_voters(*removal, {removal->nodes});
+  const Uuid request_id = generate_uuid(get_random());
+  if (check) {
+    const LostNodesRequest request{removal->nodes, *removal,
+                                   encode_command(ChangeCommand<TopologyChange>{
+                                       request_id, member_->replica.get_epoch(), change})};
+    co_await call_remaining_voters(*removal, request);
+  }
   // A voter's log may be outdated, so a leader decides even after a failed check.
   const Result<> outcome = co_await member_->log_client.change_topology(change);
-  if (outcome || check || outcome.error().code != ErrorCode::unavailable) co_return outcome;
+  const ChangeOutcome* first_entry = member_->replica.get_state().find_outcome(request_id);
+  if (first_entry != nullptr && first_entry->get_result()) {
+    co_return co_await member_->replica.wait_until_published(
+        first_entry->epoch, get_monotonic_time() + RaftDriver::kRequestTimeout);
+  }
+  if (outcome || outcome.error().code != ErrorCode::unavailable) co_return outcome;
+  if (check) {
+    co_return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}",
+                         outcome.error().message);
+  }
   co_return make_error(
       check.error().code,
       "{}, and {}; if the nodes will not return, run recover-metadata-quorum first",

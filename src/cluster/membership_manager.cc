@@ -203,9 +203,30 @@ Task<Result<>> MembershipManager::mark_succeeded_nodes_lost(const JoinRequest& r
     CO_RETURN_IF_ERROR(co_await check_takeover_by_address(request));
     member = find_predecessor(*state.topology, request);
   }
-  for (const NodeInfo* lost_node : {member, find_replaced_node(*state.topology, request)}) {
-    if (lost_node != nullptr) raft_.get_witnesses().mark_node_lost(lost_node->id);
+  const NodeInfo* replaced = find_replaced_node(*state.topology, request);
+  for (const NodeInfo* dead_node : {member, replaced}) {
+    if (dead_node != nullptr) raft_.mark_node_dead(dead_node->id);
   }
+  if (member != nullptr) {
+    raft_.get_witnesses().mark_node_lost(member->id);
+  } else if (replaced != nullptr && raft_.get_server().get_leader() == raft::kNoServer) {
+    co_return co_await propose_replacement_at_election(request, state.topology);
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> MembershipManager::propose_replacement_at_election(
+    const JoinRequest& request, std::shared_ptr<const Topology> topology) {
+  if (topology->find_node_by_address(request.node.address) != nullptr) {
+    CO_RETURN_IF_ERROR(co_await address_tracker_.check_members_support_claims());
+  }
+  std::string command = co_await run_on_auxiliary_thread([&] {
+    return encode_command(plan_admission(*topology, {request}, /*replaces_tokens=*/false));
+  });
+  // The log may have grown meanwhile.
+  CO_ASSIGN_OR_RETURN(const MetadataState state, raft_.compute_log_end_state());
+  CO_RETURN_IF_ERROR(check_admissible(request, state));
+  raft_.propose_at_election(std::move(command));
   co_return Result<>();
 }
 

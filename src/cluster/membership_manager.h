@@ -28,6 +28,8 @@ class MembershipManager {
   Task<Result<MetadataState>> admit_node(JoinRequest request);
   Result<> check_admissible(const JoinRequest& request, const MetadataState& state) const;
   Task<Result<>> mark_succeeded_nodes_lost(const JoinRequest& request);
+  Task<Result<>> propose_replacement_at_election(const JoinRequest& request,
+                                                 std::shared_ptr<const Topology> topology);
   Task<Result<>> check_takeover_by_address(const JoinRequest& request) const;
   Task<> fetch_address_claims(NodeId predecessor);
   Task<Result<>> admit_waiting_nodes();

@@ -44,7 +44,10 @@ struct RaftMessage {
 
   raft::Message message;
   uint64_t state_version = 0;  // The sender's RaftRecord::version.
-  WIDECORE_FIELDS(message, state_version)
+  // Of a vote request: the nodes that are removed, or being removed, once the candidate has
+  // committed its first entry. Older versions omit it.
+  std::vector<NodeId> removed_nodes{};
+  WIDECORE_FIELDS(message, state_version, removed_nodes)
 };
 
 struct WitnessResponse {
@@ -74,7 +77,9 @@ struct LostNodesRequest {
 
   std::vector<NodeId> nodes;
   std::optional<RemoveNodes> checked_removal{};  // Older versions ignore it.
-  WIDECORE_FIELDS(nodes, checked_removal)
+  // The encoded Command for `checked_removal`, or empty. See RaftDriver::propose_at_election().
+  std::string command{};
+  WIDECORE_FIELDS(nodes, checked_removal, command)
 };
 
 struct RaftPauseResponse {

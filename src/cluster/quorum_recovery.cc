@@ -145,7 +145,8 @@ Result<> check_no_lost_field_is_reused(const MetadataState& state, const SchemaC
   for (const auto& [table_name, table] : keyspace->tables) {
     const ColumnId skipped_id = find_last_skipped_id(*table);
     for (const ColumnSchema& column : table->columns) {
-      if (column.id >= skipped_id || !has_user_type(column, type_name)) continue;
+      // A lost field of any user type in the column may have had the altered type.
+      if (column.id >= skipped_id || !column.type.contains_kind(TypeKind::user_type)) continue;
       return make_error(
           ErrorCode::invalid_argument,
           "recover-metadata-quorum may have lost an added field of type {}, whose values in column "

@@ -14,8 +14,9 @@ Task<Result<>> replace_raft_group(std::set<NodeId> lost_nodes, Transport& transp
                                   RaftDriver& raft, MetadataReplica& replica);
 
 // A value identifies the fields of a user type by index, and clients see the indexes, so a recovery
-// can skip none. Errors: invalid_argument: `change` adds a field to the type of a column that is
-// older than a recovery, and so may have values of a field that only the lost log had.
+// can skip none. Errors: invalid_argument: `change` adds a field, and its keyspace has a column
+// with a user type that is older than a recovery, and so may have values of a field that only the
+// lost log had.
 Result<> check_no_lost_field_is_reused(const MetadataState& state, const SchemaChange& change);
 
 }  // namespace widecore::cluster

@@ -35,7 +35,8 @@ RaftDriver::RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_pe
   transport_.register_call_handler<LostNodesRequest>(
       [this](rpc::Endpoint, LostNodesRequest request) -> Task<Result<std::monostate>> {
         if (request.checked_removal) CO_RETURN_IF_ERROR(check_removal(*request.checked_removal));
-        for (const NodeId node : request.nodes) witnesses_.mark_node_lost(node);
+        for (const NodeId node : request.nodes) mark_node_dead(node);
+        if (!request.command.empty()) propose_at_election(std::move(request.command));
         co_return std::monostate();
       });
 }
@@ -56,6 +57,63 @@ Result<> RaftDriver::check_removal(const RemoveNodes& removal) const {
   ASSIGN_OR_RETURN(const MetadataVersion version,
                    state.evaluate_change(TopologyChange(removal), state.epoch + 1));
   return check_proposal({state.schema, state.topology}, version);
+}
+
+std::vector<NodeId> RaftDriver::list_removed_nodes(const std::string& command) const {
+  Result<MetadataState> state = compute_log_end_state();
+  if (!state || !state->apply_entry({.index = state->epoch + 1, .command = command})) return {};
+  std::vector<NodeId> nodes;
+  for (const NodeInfo& node : state->topology->nodes) {
+    if (!node.is_participant()) nodes.push_back(node.id);
+  }
+  return nodes;
+}
+
+void RaftDriver::propose_at_election(std::string command) {
+  // The caller has checked `command` against `record_`, which lacks entries received during a save.
+  const raft::RaftLog& log = server_->get_log();
+  if (record_.state.get_log_end() != std::pair(log.get_last_term(), log.get_last_index())) return;
+  std::vector<NodeId> nodes = list_removed_nodes(command);
+  const Topology& topology = replica_.get_topology();
+  std::erase_if(nodes, [&](NodeId id) {
+    return id >= topology.nodes.size() || !topology.nodes[id].is_participant();
+  });
+  const std::set<NodeId> voters = replica_.get_state().list_voter_nodes();
+  if (std::ranges::none_of(nodes, [&](NodeId id) { return voters.contains(id); })) return;
+  first_command_nodes_ = std::move(nodes);
+  first_command_deadline_ = get_monotonic_time() + kFirstCommandTimeout;
+  server_->set_first_command(std::move(command));
+}
+
+void RaftDriver::discard_outdated_first_command() {
+  const auto is_up = [this](NodeId id) { return failure_detector_.is_node_up(id); };
+  if (get_monotonic_time() >= first_command_deadline_ ||
+      std::ranges::any_of(first_command_nodes_, is_up)) {
+    server_->set_first_command({});
+  }
+}
+
+bool RaftDriver::can_vote_for_removal() const {
+  const auto ends_wait = [this](std::span<const NodeId> removed_nodes) {
+    return witnesses_.has_enough_answers_without(record_.incarnation, removed_nodes);
+  };
+  return !witnesses_.get_awaited_nodes().empty() &&
+         (ends_wait(candidate_removed_nodes_) ||
+          ends_wait(list_removed_nodes(server_->get_first_command())));
+}
+
+// An awaited voter may have a committed entry that a new leader overwrites. That leader must not be
+// able to commit anything while that voter stays a member.
+bool RaftDriver::may_exchange_message(raft::ServerId peer, const RaftMessage& message) const {
+  if (witnesses_.is_outdated_candidacy(message.message)) return false;
+  if (!is_awaiting_witnesses()) return true;
+  const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(peer);
+  if (node == nullptr || !witnesses_.has_answered(node->id) ||
+      witnesses_.get_witnessed_version() > initial_version_) {
+    return false;
+  }
+  return !std::holds_alternative<raft::VoteRequest>(message.message.body) ||
+         witnesses_.has_enough_answers_without(record_.incarnation, message.removed_nodes);
 }
 
 void RaftDriver::start(bool is_incarnation_new) {
@@ -134,9 +192,18 @@ Task<> RaftDriver::run_tick_loop() {
     const bool has_joined_group = !server_->get_log().get_configuration().voters.empty();
     co_await sleep_for(has_joined_group ? tick_period_ : kNonMemberTickFactor * tick_period_);
     witnesses_.track_voter_failures(server_->get_leader() != raft::kNoServer);
+    discard_outdated_first_command();
     if (is_paused()) continue;
     if (server_->is_leader() || !is_disk_stalled()) server_->advance_tick();
   }
+}
+
+Task<> RaftDriver::verify_record() {
+  const uint64_t version = co_await witnesses_.fetch_witnessed_version(record_.incarnation);
+  is_record_verified_ = version <= initial_version_;
+  has_rollback_evidence_ = !is_record_verified_;
+  signal_activity();
+  if (is_record_verified_) co_await query_late_witnesses();
 }
 
 Task<bool> RaftDriver::is_record_outdated() {
@@ -150,7 +217,7 @@ Task<bool> RaftDriver::is_record_outdated() {
 Task<> RaftDriver::query_late_witnesses() {
   while (!is_incarnation_new_ && co_await witnesses_.wait_for_unheard_voter()) {
     if (co_await is_record_outdated()) {
-      has_late_rollback_evidence_ = true;
+      has_rollback_evidence_ = true;
       signal_activity();
       co_return;
     }
@@ -158,14 +225,20 @@ Task<> RaftDriver::query_late_witnesses() {
 }
 
 Task<> RaftDriver::run_output_loop() {
-  if (!is_incarnation_new_ && co_await is_record_outdated()) {
-    co_await replace_incarnation(kRollbackReason);
+  if (!is_incarnation_new_) spawn(verify_record());
+  while (is_awaiting_witnesses() && !has_rollback_evidence_) {
+    discard_outdated_first_command();
+    if (can_vote_for_removal()) {
+      witnesses_.ignore_repeated_versions();
+      break;
+    }
+    static_cast<void>(co_await activity_.wait_for(tick_period_));
   }
+  if (has_rollback_evidence_) co_await replace_incarnation(kRollbackReason);
   is_active_ = true;
   spawn(run_tick_loop());
-  spawn(query_late_witnesses());
   while (true) {
-    if (!is_incarnation_new_ && has_late_rollback_evidence_) {
+    if (!is_incarnation_new_ && has_rollback_evidence_) {
       co_await replace_incarnation(kRollbackReason);
     }
     if (was_registered_ && !is_registered()) {
@@ -236,8 +309,9 @@ Task<> RaftDriver::save_record() {
 }
 
 void RaftDriver::receive_message(const rpc::Endpoint& source, RaftMessage received) {
+  if (!received.removed_nodes.empty()) candidate_removed_nodes_ = received.removed_nodes;
   if (!is_active_ || is_paused() || is_disk_stalled() ||
-      witnesses_.is_outdated_candidacy(received.message)) {
+      !may_exchange_message(received.message.source, received)) {
     return;
   }
   source_endpoints_[received.message.source] = source;
@@ -286,13 +360,19 @@ void RaftDriver::apply_output(raft::Output output) {
 }
 
 void RaftDriver::send_message(raft::Message message) {
-  if (witnesses_.is_outdated_candidacy(message)) return;
-  if (const NodeInfo* node =
-          replica_.get_topology().find_node_by_incarnation(message.destination)) {
-    transport_.send_message(node->get_endpoint(), RaftMessage{std::move(message), record_.version});
-  } else if (const auto source = source_endpoints_.find(message.destination);
+  const raft::ServerId destination = message.destination;
+  RaftMessage sent{std::move(message), record_.version};
+  // A replica that a peer has brought ahead of the log would skip the first entry.
+  if (std::holds_alternative<raft::VoteRequest>(sent.message.body) &&
+      replica_.get_epoch() <= record_.state.get_log_end().second) {
+    sent.removed_nodes = list_removed_nodes(server_->get_first_command());
+  }
+  if (!may_exchange_message(destination, sent)) return;
+  if (const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(destination)) {
+    transport_.send_message(node->get_endpoint(), sent);
+  } else if (const auto source = source_endpoints_.find(destination);
              source != source_endpoints_.end()) {
-    transport_.send_message(source->second, RaftMessage{std::move(message), record_.version});
+    transport_.send_message(source->second, sent);
   }
 }
 

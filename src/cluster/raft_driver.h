@@ -14,6 +14,7 @@ namespace widecore::cluster {
 //
 // A restarted server takes no part until the other voters have confirmed that its state is not
 // older than what it once sent them. If it is, it continues as a new server with another id.
+// Before that, it only elects a leader whose first entry removes the voters that it waits for.
 class RaftDriver {
  public:
   RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_period, Transport& transport,
@@ -30,8 +31,11 @@ class RaftDriver {
   // Whether find_unregistered_incarnation() has had a result for longer than an election takes.
   bool is_registration_overdue() const;
   // Whether the local Raft state has been verified, and the topology has its id.
-  bool is_verified() const { return is_active_ && is_registered(); }
+  bool is_verified() const { return is_active_ && !is_awaiting_witnesses() && is_registered(); }
   RaftWitnesses& get_witnesses() { return witnesses_; }
+  // An operator or a join request has declared that no process of `node` runs.
+  void mark_node_dead(NodeId node) { dead_nodes_.insert(node); }
+  const std::set<NodeId>& get_dead_nodes() const { return dead_nodes_; }
   // The state that follows if this server is elected, and commits all entries of its log.
   Result<MetadataState> compute_log_end_state() const;
   // Completes after the next tick, message, proposal or output.
@@ -40,6 +44,9 @@ class RaftDriver {
   // Completes when the replica has applied the index that `command` was given. After a change of
   // leader that index may hold another entry. Errors: not_ready: not the leader. timeout.
   Task<Result<>> commit_command(std::string command);
+  // If `command` removes a voter, it is the first entry of this server if that is elected within
+  // kFirstCommandTimeout. It is discarded if a leader appears, or if a node that it removes is up.
+  void propose_at_election(std::string command);
   // Completes when the replica has everything that was committed before the call.
   // Errors: not_ready: not the leader. timeout.
   Task<Result<>> confirm_read();
@@ -55,9 +62,17 @@ class RaftDriver {
 
  private:
   static constexpr uint64_t kMaxLogEntryCount = 32;
+  static constexpr Duration kFirstCommandTimeout = 8s;
 
   Result<> check_removal(const RemoveNodes& removal) const;
+  // The nodes that are no participants after the local log and `command`, which may be empty.
+  std::vector<NodeId> list_removed_nodes(const std::string& command) const;
+  void discard_outdated_first_command();
+  bool is_awaiting_witnesses() const { return !is_incarnation_new_ && !is_record_verified_; }
+  bool can_vote_for_removal() const;
+  bool may_exchange_message(raft::ServerId peer, const RaftMessage& message) const;
   Task<> run_tick_loop();
+  Task<> verify_record();
   // Asks the voters that are up and have not answered yet.
   Task<bool> is_record_outdated();
   // Asks the voters that were down at the start, as they return.
@@ -80,17 +95,23 @@ class RaftDriver {
   Task<> compact_log_if_long(raft::LogIndex committed_index);
 
   RaftRecord record_;
+  const uint64_t initial_version_ = record_.version;
   NodeId local_node_id_;
   std::unique_ptr<raft::RaftServer> server_;
   bool is_incarnation_new_ = false;
   bool is_active_ = false;
   bool has_unsaved_witness_ = false;
-  bool has_late_rollback_evidence_ = false;
+  bool is_record_verified_ = false;
+  bool has_rollback_evidence_ = false;
   bool was_registered_ = false;  // If so, a topology without the id has revoked it.
   std::optional<RaftRecord> adopted_record_;
   MonotonicTime server_start_time_ = get_monotonic_time();
   MonotonicTime pause_end_time_;
   NodeId pause_requester_ = 0;
+  std::set<NodeId> dead_nodes_;
+  std::vector<NodeId> first_command_nodes_;  // The participants that the first command removes.
+  MonotonicTime first_command_deadline_;
+  std::vector<NodeId> candidate_removed_nodes_;  // The last RaftMessage::removed_nodes received.
   Duration tick_period_;
   Transport& transport_;
   NodeStorage& storage_;

@@ -58,6 +58,15 @@ Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server) {
   co_return witnessed_version_;
 }
 
+bool RaftWitnesses::has_enough_answers_without(raft::ServerId server,
+                                               std::span<const NodeId> removed_nodes) const {
+  const auto is_pending = [this](NodeId id) {
+    return !has_answered(id) && failure_detector_.is_node_up(id);
+  };
+  return list_missing_voters(server, removed_nodes).empty() &&
+         std::ranges::none_of(list_other_voters(), is_pending);
+}
+
 void RaftWitnesses::track_voter_failures(bool has_leader) {
   if (has_missed_ticks()) {
     unobserved_voters_.insert(up_voters_.begin(), up_voters_.end());
@@ -101,8 +110,9 @@ Task<bool> RaftWitnesses::wait_for_unheard_voter() {
 
 bool RaftWitnesses::is_outdated_candidacy(const raft::Message& message) const {
   const auto* request = std::get_if<raft::VoteRequest>(&message.body);
-  return request != nullptr && verification_time_ &&
-         get_monotonic_time() < *verification_time_ + kVoteRestrictionDuration &&
+  return request != nullptr &&
+         (!verification_time_ ||
+          get_monotonic_time() < *verification_time_ + kVoteRestrictionDuration) &&
          std::pair(request->last_term, request->last_index) < max_log_end_ &&
          !std::ranges::includes(heard_nodes_, list_other_voters());
 }
@@ -115,12 +125,14 @@ std::set<NodeId> RaftWitnesses::list_other_voters() const {
   return ids;
 }
 
-std::set<NodeId> RaftWitnesses::list_missing_voters(raft::ServerId server) const {
+std::set<NodeId> RaftWitnesses::list_missing_voters(raft::ServerId server,
+                                                    std::span<const NodeId> removed_nodes) const {
   if (has_enough_answers_) return {};
   const MetadataState& state = replica_.get_state();
   std::set<NodeId> missing_voters = list_other_voters();
   std::erase_if(missing_voters, [&](NodeId id) {
     return heard_nodes_.contains(id) || lost_nodes_.contains(id) ||
+           std::ranges::count(removed_nodes, id) != 0 ||
            !state.topology->nodes[id].is_participant();
   });
   const bool is_majority = std::ranges::count(state.voters, server) != 0 &&
@@ -139,7 +151,9 @@ Task<> RaftWitnesses::ask_witness(NodeId node, raft::ServerId server) {
     unreachable_nodes_.insert(node);
   }
   if (!response || !co_await replica_.fetch_epoch(witness, response->epoch)) co_return;
-  witnessed_version_ = std::max(witnessed_version_, response->state_version);
+  if (!ignores_repeated_versions_ || !has_answered(node)) {
+    witnessed_version_ = std::max(witnessed_version_, response->state_version);
+  }
   max_log_end_ = std::max(max_log_end_, response->log_end);
   has_enough_answers_ |= response->is_verified && list_other_voters().contains(node);
   heard_nodes_.insert(node);

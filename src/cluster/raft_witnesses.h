@@ -22,7 +22,15 @@ class RaftWitnesses {
   const std::set<NodeId>& get_awaited_nodes() const { return awaited_nodes_; }
   // The Raft state of `node` will not return, so nothing waits for it.
   void mark_node_lost(NodeId node) { lost_nodes_.insert(node); }
-  const std::set<NodeId>& get_lost_nodes() const { return lost_nodes_; }
+  // The greatest version in the answers so far.
+  uint64_t get_witnessed_version() const { return witnessed_version_; }
+  // Whether fetch_witnessed_version() would return if `removed_nodes` were no participants.
+  bool has_enough_answers_without(raft::ServerId server,
+                                  std::span<const NodeId> removed_nodes) const;
+  bool has_answered(NodeId node) const { return heard_nodes_.contains(node); }
+  // Call before the local server sends a message during fetch_witnessed_version(). It may send only
+  // to nodes that have answered, whose later answers then include the versions of this process.
+  void ignore_repeated_versions() { ignores_repeated_versions_ = true; }
 
   // Must be called at each tick of the local server.
   void track_voter_failures(bool has_leader);
@@ -40,7 +48,8 @@ class RaftWitnesses {
 
  private:
   std::set<NodeId> list_other_voters() const;
-  std::set<NodeId> list_missing_voters(raft::ServerId server) const;
+  std::set<NodeId> list_missing_voters(raft::ServerId server,
+                                       std::span<const NodeId> removed_nodes = {}) const;
   bool has_missed_ticks() const;
   Task<> ask_witness(NodeId node, raft::ServerId server);
 
@@ -56,6 +65,7 @@ class RaftWitnesses {
   std::optional<MonotonicTime> last_tick_time_;
   int stale_leader_tick_count_ = 0;  // While positive, the leader may be one from before a pause.
   bool has_enough_answers_ = false;
+  bool ignores_repeated_versions_ = false;
   uint64_t witnessed_version_ = 0;
   std::pair<raft::Term, raft::LogIndex> max_log_end_;
   std::optional<MonotonicTime> verification_time_;

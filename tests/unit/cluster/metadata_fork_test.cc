@@ -289,6 +289,206 @@ TEST_F(MetadataForkTest, RefusedReplacementReleasesNoRolledBackVoter) {
               HasSubstr("in another datacenter or rack"));
 }
 
+// Nodes 1 and 2 wait for node 0, which alone has the keyspace "acknowledged".
+class InterruptedRemovalTest : public MetadataForkTest {
+ protected:
+  void SetUp() override {
+    MetadataForkTest::SetUp();
+    dead_node = nodes[0].get_id();
+    removal = RemoveNodes{{dead_node}};
+    ASSERT_OK(create_keyspace(0, "first"));
+    cluster.simulation.run_for(1s);
+    nodes[2].machine->cut_power();
+    commit_and_roll_back();
+    nodes[0].machine->cut_power();
+    restart_nodes({1, 2});
+    cluster.simulation.run_for(5s);
+  }
+
+  // Returns after the check of the removal, and before any election.
+  void start_removal() {
+    nodes[2].machine->spawn_task([&]() -> Task<> {
+      removal_result = co_await nodes[2].services[0]->change_topology(removal);
+    });
+    cluster.simulation.run_for(500ms);
+  }
+
+  TestNode& start_replacement() {
+    TestNode& replacement = cluster.add_node();
+    replacement.options.replaced_address = nodes[0].get_address();
+    replacement.options.seeds = {nodes[1].get_address()};
+    TestCluster::start_node(replacement);
+    return replacement;
+  }
+
+  bool wait_for_join_attempt(const TestNode& node) {
+    return cluster.wait_until(
+        [&] {
+          return !node.services.empty() &&
+                 node.services[0]->get_start_progress().get_wait_reason().contains(
+                     "no metadata leader");
+        },
+        30s);
+  }
+
+  bool is_removed() const { return !nodes[1].get_metadata().get_node(dead_node).is_participant(); }
+
+  void expect_no_commit_without_removal() {
+    const Result<> creation = create_keyspace(1, "fork");
+    EXPECT_EQ(creation.has_value(), is_removed());
+  }
+
+  NodeId dead_node = 0;
+  TopologyChange removal;
+  std::optional<Result<>> removal_result;
+};
+
+TEST_F(InterruptedRemovalTest, TimeoutAfterTheCheckReleasesNoVoter) {
+  start_removal();
+  nodes[1].machine->cut_power();
+  ASSERT_TRUE(cluster.wait_until([&] { return removal_result.has_value(); }, 30s));
+  EXPECT_EQ(get_error_code(*removal_result), ErrorCode::timeout);
+  restart_nodes({1});
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  EXPECT_THAT(list_problems(2), Contains(HasSubstr("until it hears from 10.0.0.1:7000")));
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(InterruptedRemovalTest, PartitionAfterTheCheckReleasesNoVoter) {
+  start_removal();
+  cluster.simulation.isolate_machine(*nodes[1].machine);
+  ASSERT_TRUE(cluster.wait_until([&] { return removal_result.has_value(); }, 30s));
+  ASSERT_FALSE(*removal_result);
+  cluster.simulation.run_for(1s);
+  cluster.simulation.heal_network();
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(InterruptedRemovalTest, RepeatedRemovalSucceeds) {
+  start_removal();
+  nodes[1].machine->cut_power();
+  ASSERT_TRUE(cluster.wait_until([&] { return removal_result.has_value(); }, 30s));
+  restart_nodes({1});
+  ASSERT_OK(change_topology(2, removal));
+  for (const size_t index : {1, 2}) {
+    ASSERT_TRUE(cluster.wait_until(
+        [&] { return list_problems(1).empty() && list_problems(2).empty(); }, 30s));
+    restart_nodes({index});
+    EXPECT_OK(create_keyspace(index, fmt::format("keyspace{}", index)));
+  }
+}
+
+// The table would forbid the removal.
+TEST_F(InterruptedRemovalTest, ConcurrentChangeDoesNotPrecedeTheRemoval) {
+  start_removal();
+  for (const size_t index : {1, 2}) {
+    cluster.simulation.set_link_delay(*nodes[index].machine, *nodes[3 - index].machine, 60ms);
+  }
+  ASSERT_OK(cluster.change_schema(nodes[1], make_table("first", "users")));
+  ASSERT_TRUE(cluster.wait_until([&] { return removal_result.has_value(); }, 30s));
+  EXPECT_OK(*removal_result);
+  EXPECT_TRUE(is_removed());
+}
+
+TEST_F(InterruptedRemovalTest, FirstCommitIncludesTheRemoval) {
+  const Epoch epoch = nodes[1].get_metadata().get_epoch();
+  start_removal();
+  cluster.simulation.set_link_delay(*nodes[1].machine, *nodes[2].machine, 60ms);
+  ASSERT_TRUE(cluster.simulation.run_until(
+      [&] { return nodes[1].get_metadata().get_epoch() > epoch; }, 30s));
+  EXPECT_TRUE(is_removed());
+}
+
+TEST_F(InterruptedRemovalTest, ReplacementEndsTheWait) {
+  ASSERT_OK(cluster.wait_for_start(start_replacement()));
+  EXPECT_OK(create_keyspace(1, "later"));
+  EXPECT_TRUE(is_removed());
+}
+
+TEST_F(InterruptedRemovalTest, ReplacementThatStopsAfterItsCheckForksNoLog) {
+  TestNode& replacement = start_replacement();
+  ASSERT_TRUE(wait_for_join_attempt(replacement));
+  replacement.machine->cut_power();
+  expect_no_commit_without_removal();
+}
+
+TEST_F(InterruptedRemovalTest, ReplacementThatOnlyOneVoterAcceptsForksNoLog) {
+  TestNode& replacement = start_replacement();
+  cluster.simulation.partition_machines(*replacement.machine, *nodes[2].machine);
+  cluster.simulation.run_for(1s);
+  replacement.machine->cut_power();
+  expect_no_commit_without_removal();
+}
+
+// A fault interrupts the removal after this many changes of the Raft files of nodes 1 and 2.
+class InterruptedElectionTest : public InterruptedRemovalTest,
+                                public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    InterruptedRemovalTest::SetUp();
+    start_removal();
+    for (int count = 0; count < GetParam(); ++count) {
+      const std::string contents = read_raft_files();
+      ASSERT_TRUE(cluster.simulation.run_until(
+          [&] { return is_removed() || read_raft_files() != contents; }, 30s));
+    }
+  }
+
+  std::string read_raft_files() {
+    const std::string path = fmt::format("{}/raft", TestCluster::kDirectory);
+    return std::string(*nodes[1].machine->get_disk().read_file(path)) +
+           std::string(*nodes[2].machine->get_disk().read_file(path));
+  }
+};
+
+TEST_P(InterruptedElectionTest, RestartKeepsTheChangeOrRemovesItsHolder) {
+  for (const size_t index : {1, 2}) nodes[index].machine->kill_process();
+  restart_nodes({1, 2});
+  expect_no_commit_without_removal();
+  if (!is_removed()) expect_one_log_with_keyspace("acknowledged");
+}
+
+// A voter that has stored the first removal refuses the second.
+TEST_P(InterruptedElectionTest, OneOfTwoRemovalsTakesEffectAfterARestart) {
+  for (const size_t index : {1, 2}) nodes[index].machine->kill_process();
+  restart_nodes({1, 2});
+  std::ignore = change_topology(2, removal);
+  EXPECT_OK(create_keyspace(1, "later"));
+  EXPECT_TRUE(is_removed());
+}
+
+TEST_P(InterruptedElectionTest, VotesNeitherImitateNorHideARollback) {
+  const auto get_incarnation = [&](size_t index) {
+    return nodes[index].get_metadata().get_local_node().incarnation;
+  };
+  const uint64_t rolled_back_incarnation = get_incarnation(1);
+  const uint64_t intact_incarnation = get_incarnation(2);
+  cluster.simulation.isolate_machine(*nodes[1].machine);
+  cluster.simulation.run_for(10s);
+  cluster.simulation.heal_network();
+  expect_no_commit_without_removal();
+  if (!is_removed()) restart_nodes({0});
+  cluster.simulation.run_for(15s);
+  ASSERT_OK(create_keyspace(2, "later"));
+  EXPECT_EQ(get_incarnation(2), intact_incarnation);
+  EXPECT_EQ(get_incarnation(1) == rolled_back_incarnation, is_removed());
+  EXPECT_EQ(nodes[2].get_metadata().get_schema().find_keyspace("acknowledged") == nullptr,
+            is_removed());
+}
+
+INSTANTIATE_TEST_SUITE_P(SaveCounts, InterruptedElectionTest, testing::Range(1, 9));
+
+// A known issue: the request of an empty successor declares that the member's disk is lost.
+TEST_F(InterruptedRemovalTest, KnownIssueSuccessorThatStopsBeforeItsAdmissionEndsTheWait) {
+  TestNode& successor = cluster.add_node();
+  successor.options.host_id = nodes[1].get_metadata().get_node(dead_node).host_id;
+  TestCluster::start_node(successor);
+  ASSERT_TRUE(wait_for_join_attempt(successor));
+  successor.machine->cut_power();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
+}
+
 // A known issue.
 TEST_F(MetadataForkTest, RollbackAfterAnUnobservedReturnLosesAChange) {
   roll_back_after_unobserved_return();
@@ -336,16 +536,30 @@ TEST_F(FiveVoterForkTest, RolledBackVoterElectsNoLogThatEndsBeforeThatOfAWitness
   expect_one_log_with_keyspace("acknowledged");
 }
 
+TEST_F(FiveVoterForkTest, RemovalOfOneOfTwoDeadVotersEndsTheWaitOfTheOthers) {
+  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
+  for (TestNode& node : nodes) node.machine->cut_power();
+  restart_nodes({2, 3, 4});
+  ASSERT_EQ(get_error_code(create_keyspace(2, "first")), ErrorCode::unavailable);
+  ASSERT_OK(change_topology(3, removal));
+  EXPECT_OK(create_keyspace(2, "first"));
+  for (const size_t index : {2, 3, 4}) {
+    EXPECT_TRUE(cluster.wait_until([&] { return list_problems(index).empty(); }, 30s));
+  }
+}
+
 class QuorumRecoveryTest : public MetadataForkTest {
  protected:
-  // Node 0 misses `change` and recovers the quorum. Node 2 rejoins with its data, but without its
+  // Node 0 misses `changes` and recovers the quorum. Node 2 rejoins with its data, but without its
   // metadata. Returns the lost schema.
-  Schema lose_schema_change(const SchemaChange& change) {
+  Schema lose_schema_change(const auto&... changes) {
     EXPECT_OK(create_keyspace(0, "first"));
     EXPECT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
     cluster.simulation.run_for(1s);
     nodes[0].machine->cut_power();
-    EXPECT_OK(cluster.change_schema(nodes[2], change));
+    for (const SchemaChange& change : {SchemaChange(changes)...}) {
+      EXPECT_OK(cluster.change_schema(nodes[2], change));
+    }
     const ByteBuffer lost_schema = serialize(nodes[2].get_metadata().get_schema());
     const std::set<NodeId> lost_nodes = {nodes[1].get_id(), nodes[2].get_id()};
     for (const size_t index : {1, 2}) nodes[index].machine->cut_power();
@@ -400,12 +614,41 @@ TEST_F(QuorumRecoveryTest, NextFieldDoesNotGetTheIndexOfALostOne) {
   EXPECT_EQ(get_error_code(add_field("point", "new")), ErrorCode::invalid_argument);
   EXPECT_OK(add_field("point", "x"));
   ASSERT_OK(add_column("unused"));
-  EXPECT_OK(add_field("unused", "new"));
+  EXPECT_EQ(get_error_code(add_field("unused", "new")), ErrorCode::invalid_argument);
   EXPECT_EQ(get_error_code(add_field("point", "new")), ErrorCode::invalid_argument);
   nodes[2].machine->cut_power();
   nodes[2].options.allows_fields_after_recovery = true;
   restart_nodes({2});
   EXPECT_OK(add_field("point", "lost"));
+}
+
+// Once the lost field of `outer` is added again, the second field of `inner` has the lost values.
+TEST_F(QuorumRecoveryTest, TypeThatOnlyALostFieldUsedGetsNoOtherField) {
+  const CqlType bigint{TypeKind::bigint};
+  const auto make_reference = [](std::string name) {
+    return CqlType{.kind = TypeKind::user_type, .is_frozen = true, .name = std::move(name)};
+  };
+  ASSERT_OK(create_keyspace(0, "types"));
+  ASSERT_OK(cluster.change_schema(nodes[0], make_table("types", "shapes")));
+  for (const char* name : {"inner", "outer"}) {
+    ASSERT_OK(cluster.change_schema(nodes[0], CreateType{{"types", name}, {{"x", bigint}}}));
+  }
+  ASSERT_OK(cluster.change_schema(
+      nodes[0], AlterTable{{"types", "shapes"}, {{"shape", make_reference("outer")}}}));
+  lose_schema_change(AlterType{{"types", "outer"}, {{"nested", make_reference("inner")}}},
+                     AlterType{{"types", "inner"}, {{"lost", bigint}}});
+  EXPECT_EQ(get_error_code(
+                cluster.change_schema(nodes[2], AlterType{{"types", "inner"}, {{"new", bigint}}})),
+            ErrorCode::invalid_argument);
+}
+
+TEST_F(QuorumRecoveryTest, TypeOfAKeyspaceWithoutEarlierUserTypeColumnsGetsAField) {
+  lose_schema_change(make_table("first", "lost"));
+  const CqlType bigint{TypeKind::bigint};
+  const CqlType point{.kind = TypeKind::user_type, .is_frozen = true, .name = "point"};
+  ASSERT_OK(cluster.change_schema(nodes[2], CreateType{{"first", "point"}, {{"x", bigint}}}));
+  ASSERT_OK(cluster.change_schema(nodes[2], AlterTable{{"first", "users"}, {{"point", point}}}));
+  EXPECT_OK(cluster.change_schema(nodes[2], AlterType{{"first", "point"}, {{"y", bigint}}}));
 }
 
 TEST_F(QuorumRecoveryTest, LaterColumnDoesNotGetTheStatementIdOfALostOne) {
