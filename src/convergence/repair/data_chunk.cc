@@ -20,13 +20,14 @@ class ChunkLoader {
  public:
   ChunkLoader(storage::Store& store, const replication::PurgeHooks& purge_hooks,
               const ChunkBounds& bounds, size_t byte_limit, LostSpanPolicy policy,
-              size_t row_part_bytes)
+              size_t row_part_bytes, bool repeats_static_cells)
       : store_(store),
         purge_hooks_(purge_hooks),
         bounds_(bounds),
         byte_limit_(byte_limit),
         policy_(policy),
         row_part_bytes_(row_part_bytes),
+        repeats_static_cells_(repeats_static_cells),
         cursor_(bounds.start) {}
 
   Task<Result<DataChunk>> load_chunk() {
@@ -100,7 +101,7 @@ class ChunkLoader {
     append_range(ranges, {read_start, read_end});
     const ReadCommand command{.key = {bounds_.table_id, cursor_.token, cursor_.key},
                               .slice = {.ranges = ranges},
-                              .byte_limit = get_read_limit(),
+                              .byte_limit = get_read_limit() + static_byte_count_,
                               .bypass_cache = true};
     ReadResult result;
     CO_RETURN_IF_ERROR(co_await store_.read_partition(command, result, policy_));
@@ -112,6 +113,12 @@ class ChunkLoader {
   void append_result(ReadResult result, PositionRange range) {
     cursor_.position =
         std::min(result.has_more ? result.resume_position.view() : range.end, range.end);
+    if (!repeats_static_cells_) {
+      // ResultBuilder does not count a larger header.
+      const size_t static_size = parse_partition(result.partition).header.static_cells.size();
+      static_byte_count_ = result.has_more && static_size <= kDefaultByteLimit ? static_size : 0;
+      remove_earlier_static_cells(result.partition, range.start);
+    }
     if (auto cut = clip_to_cell_bounds(result.partition, range, row_part_bytes_)) {
       cursor_.position = std::move(*cut);
       has_cut_row_ = true;
@@ -133,7 +140,10 @@ class ChunkLoader {
   const size_t byte_limit_;
   const LostSpanPolicy policy_;
   const size_t row_part_bytes_;
+  const bool repeats_static_cells_;
   DataBoundary cursor_;
+  // What the static cells of the cursor's partition take of a read's limit. 0 until it is read.
+  uint32_t static_byte_count_ = 0;
   bool is_at_end_ = false;
   bool has_cut_row_ = false;
   DataChunk chunk_;
@@ -144,8 +154,10 @@ class ChunkLoader {
 Task<Result<DataChunk>> load_chunk(storage::Store& store,
                                    const replication::PurgeHooks& purge_hooks,
                                    const ChunkBounds& bounds, size_t byte_limit,
-                                   LostSpanPolicy policy, size_t row_part_bytes) {
-  ChunkLoader loader(store, purge_hooks, bounds, byte_limit, policy, row_part_bytes);
+                                   LostSpanPolicy policy, size_t row_part_bytes,
+                                   bool repeats_static_cells) {
+  ChunkLoader loader(store, purge_hooks, bounds, byte_limit, policy, row_part_bytes,
+                     repeats_static_cells);
   co_return co_await loader.load_chunk();
 }
 

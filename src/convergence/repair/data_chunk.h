@@ -72,11 +72,13 @@ struct DataChunk {
 // Reads the data within `bounds`, until it has about `byte_limit` bytes. It cuts only a partition
 // above kMaxAtomicRepairBytes, and omits what lies below the purge horizon, in which replicas
 // may differ. It cuts a row above `row_part_bytes` at a cell boundary: see row_parts.h.
+// Only the first part of a partition has its static cells, unless `repeats_static_cells` is set.
 // Errors: those of Store::scan_partitions().
 Task<Result<DataChunk>> load_chunk(storage::Store& store,
                                    const replication::PurgeHooks& purge_hooks,
                                    const ChunkBounds& bounds, size_t byte_limit,
-                                   storage::LostSpanPolicy policy, size_t row_part_bytes);
+                                   storage::LostSpanPolicy policy, size_t row_part_bytes,
+                                   bool repeats_static_cells = false);
 
 // Sorts `data`, and merges the entries of each partition.
 Task<ChunkData> merge_equal_partitions(ChunkData data);

@@ -86,6 +86,11 @@ size_t RepairContext::get_row_part_bytes() const {
   return options.chunk_bytes * kChunksPerRowPart;
 }
 
+bool RepairContext::must_repeat_static_cells() const {
+  const auto& metadata = cluster.get_metadata();
+  return metadata == nullptr || metadata->get_schema().feature_level < 4;
+}
+
 Task<Result<DataChunk>> RepairContext::load_source_chunk(const ChunkSelection& selection) const {
   const BacklogReporter backlog_reporter(SchedulingClass::catch_up, selection.backlog);
   const ChunkBounds& bounds = selection.bounds;
@@ -104,10 +109,10 @@ Task<Result<DataChunk>> RepairContext::load_source_chunk(const ChunkSelection& s
   CO_RETURN_IF_ERROR(check_recovery_state());
   // The store keeps its record of a loss until the recovery state has it. Before that, nothing
   // tells whether a lost tombstone has been purged on the other replicas.
-  CO_ASSIGN_OR_RETURN(
-      DataChunk chunk,
-      co_await load_chunk(store, coordinator.get_purge_hooks(), bounds, selection.byte_limit,
-                          storage::LostSpanPolicy::fail, get_row_part_bytes()));
+  CO_ASSIGN_OR_RETURN(DataChunk chunk,
+                      co_await load_chunk(store, coordinator.get_purge_hooks(), bounds,
+                                          selection.byte_limit, storage::LostSpanPolicy::fail,
+                                          get_row_part_bytes(), must_repeat_static_cells()));
   CO_RETURN_IF_ERROR(check_recovery_state());
   co_return chunk;
 }

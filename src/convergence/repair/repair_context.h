@@ -32,6 +32,8 @@ struct RepairContext {
 
   // Unlimited while a node may not understand cell boundaries.
   size_t get_row_part_bytes() const;
+  // True while a node may have the static cells in every chunk. Chunks without them would differ.
+  bool must_repeat_static_cells() const;
   // Errors: not_ready: the replica's recovery state does not allow it to be a source.
   Task<Result<DataChunk>> load_source_chunk(const ChunkSelection& selection) const;
   // Errors: corruption: data from the network is malformed, or belongs to another core.

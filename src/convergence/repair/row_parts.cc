@@ -128,4 +128,15 @@ std::optional<std::string> clip_to_cell_bounds(ByteBuffer& partition, PositionRa
   return std::move(selector.get_cut());
 }
 
+void remove_earlier_static_cells(ByteBuffer& partition, Bytes start) {
+  const PartitionView view = parse_partition(partition);
+  if (start == kMinPosition || view.header.static_cells.empty()) return;
+  const std::optional<CellBoundary> boundary = parse_cell_boundary(start);
+  if (boundary && boundary->position == kStaticPosition) return;
+  ByteBuffer remainder;
+  append_header(remainder, view.header.tombstone, {});
+  remainder.append(view.entries);
+  partition = std::move(remainder);
+}
+
 }  // namespace widecore::convergence

@@ -19,4 +19,8 @@ std::pair<std::string, std::string> widen_to_rows(PositionRange bounds);
 std::optional<std::string> clip_to_cell_bounds(ByteBuffer& partition, PositionRange bounds,
                                                size_t max_row_size);
 
+// Removes the static cells from `partition` if they precede `start`, and so belong to an earlier
+// part. The partition tombstone stays.
+void remove_earlier_static_cells(ByteBuffer& partition, Bytes start);
+
 }  // namespace widecore::convergence

@@ -120,7 +120,8 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
       DataChunk chunk,
       co_await (accepts_incomplete_data
                     ? load_chunk(context_.store, purge_hooks, bounds_, local_limit,
-                                 storage::LostSpanPolicy::fail, context_.get_row_part_bytes())
+                                 storage::LostSpanPolicy::fail, context_.get_row_part_bytes(),
+                                 context_.must_repeat_static_cells())
                     : context_.load_source_chunk({bounds_, local_limit})));
   if (chunk.cut) step.selection.bounds.end = chunk.cut;
   step.selection.bounds.completes_last_partition = is_writing();

@@ -106,5 +106,65 @@ TEST_P(LargeRowRepairTest, ChunksAreBoundedAndMergeToThePartition) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeRowRepairTest, testing::Range<uint64_t>(1, 4));
 
+// The parameter is the size of the static value.
+class StaticValueRepairTest : public RepairFixture, public testing::WithParamInterface<size_t> {
+ protected:
+  static constexpr size_t kSingleCoreNode = 2;
+  static constexpr uint16_t kRowCount = 300;
+
+  void SetUp() override {
+    start_cluster();
+    std::vector<Change> changes = {{.liveness = {1}, .value = std::string(GetParam(), 's')}};
+    for (uint16_t index = 0; index < kRowCount; ++index) {
+      changes.push_back({.position = make_row_position(1, index),
+                         .liveness = {1},
+                         .value = std::string(3000, 'v')});
+    }
+    partition_ = storage::encode_changes(changes);
+    write_to_store(kSingleCoreNode, "key", partition_);
+  }
+
+  ByteBuffer partition_;
+};
+
+TEST_P(StaticValueRepairTest, RepairComparesItOnce) {
+  ASSERT_OK(synchronize_ring(0));
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    EXPECT_TRUE(read_from_store(index, "key") == partition_.view()) << "node " << index;
+  }
+  for (const RepairMode mode : {RepairMode::repair, RepairMode::compare}) {
+    const convergence::RepairSummary summary = synchronize_ring(1, mode).value();
+    EXPECT_EQ(summary.difference_count, 0);
+    EXPECT_LT(summary.compared_bytes, partition_.size() + GetParam());
+  }
+}
+
+// The limits are those of a snapshot.
+TEST_P(StaticValueRepairTest, ChunksHaveItOnce) {
+  ByteBuffer merged;
+  size_t byte_count = 0;
+  size_t part_count = 0;
+  for (std::optional start = convergence::DataBoundary(); start;) {
+    const convergence::ChunkBounds bounds{.table_id = table_id_, .start = *start};
+    const PurgeHooks hooks;
+    auto chunk = run_on_node(kSingleCoreNode, 0, [&](server::CoreServices& node) {
+      return load_chunk(*node.store, hooks, bounds, 128_KiB, storage::LostSpanPolicy::fail, 64_MiB);
+    });
+    ASSERT_OK(chunk);
+    for (const convergence::ChunkPartition& part : chunk->partitions) {
+      byte_count += part.data.size();
+      ++part_count;
+      const ByteBuffer previous = std::exchange(merged, {});
+      merge_partitions(std::array<Bytes, 2>{previous, part.data}, merged);
+    }
+    start = chunk->cut;
+  }
+  EXPECT_TRUE(merged.view() == partition_.view());
+  EXPECT_LT(byte_count, partition_.size() + GetParam());
+  EXPECT_LT(part_count, kRowCount / 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, StaticValueRepairTest, testing::Values(30'000, 100'000, 300'000));
+
 }  // namespace
 }  // namespace widecore::replication
