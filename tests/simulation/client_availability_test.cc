@@ -1,5 +1,8 @@
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+
+#include <ranges>
 
 #include "cluster/cluster_service.h"
 #include "runtime/core/core.h"
@@ -168,6 +171,31 @@ TEST_F(ClientAvailabilityTest, NewlyIsolatedNodeReportsNoMissedTableAsInvalid) {
   const auto error_code = get_error_code(send_query(2, "SELECT k FROM ks.t WHERE k = 1"));
   EXPECT_EQ(error_code, ErrorCode::unavailable);
   EXPECT_EQ(get_error_code(send_query(0, "SELECT k FROM ks.absent")), ErrorCode::invalid_argument);
+}
+
+TEST_F(ClientAvailabilityTest, ScanWithALimitSkipsStaticRowsInFewSteps) {
+  constexpr int kPartitionCount = 2000;
+  ASSERT_OK(execute_query(*session,
+                          "CREATE TABLE ks.t (k int, c int, s int STATIC, PRIMARY KEY (k, c))"));
+  for (int first_key = 0; first_key < kPartitionCount; first_key += 50) {
+    ASSERT_OK(execute_query(
+        *session, fmt::format("UPDATE ks.t SET s = 1 WHERE k IN ({})",
+                              fmt::join(std::views::iota(first_key, first_key + 50), ", "))));
+  }
+  const auto measure_scan = [&](std::string_view limit, size_t row_count) {
+    const Duration start_time = simulation.get_elapsed_time();
+    const std::string text =
+        fmt::format("SELECT k FROM ks.t WHERE c = 5 {} ALLOW FILTERING", limit);
+    EXPECT_EQ(execute_query(*session, text).value().get_row_count(), row_count) << text;
+    return (simulation.get_elapsed_time() - start_time) / 1us;
+  };
+  EXPECT_LT(measure_scan("LIMIT 1", 0), 3 * measure_scan("", 0));
+  for (int key = 0; key < kPartitionCount; key += kPartitionCount / 20) {
+    ASSERT_OK(execute_query(*session, fmt::format("INSERT INTO ks.t (k, c) VALUES ({}, 5)", key)));
+  }
+  for (const size_t limit : {1, 7, 21}) {
+    measure_scan(fmt::format("LIMIT {}", limit), std::min<size_t>(limit, 20));
+  }
 }
 
 // A known issue: the node cannot tell whether it has missed the creation of the column.

@@ -21,7 +21,7 @@ constexpr uint32_t kContinuationByteLimit = 64_KiB;
 constexpr uint32_t kScanByteLimit = 128_KiB;
 // An unpaged result reserves memory in these units, from its second one on.
 constexpr size_t kResultMemoryUnitBytes = 128_KiB;
-// The row limits of a scan's next step after one that has met residual rows.
+// The row limits of a scan's next step after one that has counted rows which the query omits.
 constexpr uint32_t kMinResidualScanRowLimit = 1024;
 // More rows of a system table are encoded on the auxiliary thread.
 constexpr size_t kMaxInlineSystemRowCount = 100;
@@ -45,6 +45,12 @@ uint32_t get_isolation_byte_limit(const Slice& slice) {
     limit += 2 * kMaxMarkerBytesBesidesPosition;
   }
   return limit + slice.ranges.size();
+}
+
+// Such a partition counts towards the row limit of a scan, even if the query omits it.
+bool is_static_only_partition(const ScannedPartition& partition) {
+  return partition.result.live_row_count == 0 &&
+         !parse_partition(partition.result.partition).header.static_cells.empty();
 }
 
 UnpagedResultBudget& get_result_budget(ExecutionServices& services, bool is_user_table_scan) {
@@ -504,6 +510,10 @@ Task<Result<>> SelectExecution::scan_token_range() {
     if (scan_command.slice.row_limit < kMinResidualScanRowLimit &&
         has_residual_rows(scan_command, result)) {
       scan_command.slice.row_limit = kMinResidualScanRowLimit;
+      scan_command.row_limit = std::max(scan_command.row_limit, kMinResidualScanRowLimit);
+    }
+    if (!plan_.returns_static_only_row &&
+        std::ranges::any_of(result.partitions, is_static_only_partition)) {
       scan_command.row_limit = std::max(scan_command.row_limit, kMinResidualScanRowLimit);
     }
     CO_ASSIGN_OR_RETURN(result, co_await scan_partitions(scan_command));
