@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "cql/parser/lexer.h"
+#include "cql/parser/parser.h"
 
 namespace widecore::cql {
 namespace {
@@ -72,6 +73,14 @@ std::set<TypeHistory::Key> list_hint_only_types(const StatementPlan& plan, std::
   return keys;
 }
 
+// The statement does not depend on the type of a name of list_column_names() that the result lacks.
+std::set<std::string> list_used_column_names(const StatementPlan& plan, std::string_view text) {
+  std::set<std::string> names = {std::string(ObjectHistory::kUnnamedColumn)};
+  // list_hint_only_types() relies on the version of any word that is the name of a column.
+  if (!plan.hinted_types.empty() || !parse_statement(text, &names)) return list_column_names(text);
+  return names;
+}
+
 bool covers_field_names(StatementIdKind kind) {
   return kind == StatementIdKind::named || kind == StatementIdKind::unchecked;
 }
@@ -122,19 +131,22 @@ struct VersionCombination {
 };
 
 // Extends each of `combinations` by each version of `column`, the current one first, and keeps at
-// most `max_count` results.
+// most `max_count` results. Unless the statement uses the column, its versions are equivalent.
 void combine_versions(std::vector<VersionCombination>& combinations, const TypeHistory::Key& key,
-                      const std::string& name, const ColumnHistory& column, size_t max_count) {
+                      const std::string& name, const ColumnHistory& column, bool is_used,
+                      size_t max_count) {
   const std::vector<VersionCombination> prefixes = std::exchange(combinations, {});
   const std::vector<TypeVersion>& versions = column.versions;
+  const uint32_t first_index =
+      is_used ? column.current_index : column.unused_name_index.value_or(column.current_index);
   for (size_t offset = 0; offset < versions.size(); ++offset) {
-    const auto index = static_cast<uint32_t>((column.current_index + offset) % versions.size());
+    const auto index = static_cast<uint32_t>((first_index + offset) % versions.size());
     ByteBuffer suffix = index == 0 ? ByteBuffer() : serialize(std::tie(key, name, index));
-    if (const uint64_t nonce = versions[index].recovery_nonce; nonce != 0) {
+    if (const uint64_t nonce = versions[index].recovery_nonce; nonce != 0 && is_used) {
       serialize_into(suffix, std::tie(key, name, nonce));
     }
     const bool is_current_type =
-        versions[index].latest_type == versions[column.current_index].latest_type;
+        !is_used || versions[index].latest_type == versions[column.current_index].latest_type;
     for (const VersionCombination& prefix : prefixes) {
       combinations.push_back({prefix.encoding + std::string(suffix.view()),
                               prefix.has_current_types && is_current_type});
@@ -171,6 +183,7 @@ std::vector<VersionCombination> list_version_combinations(StatementIdKind kind,
   keys.merge(list_marker_user_types(plan));
   std::vector<VersionCombination> combinations(1);
   std::optional<std::set<std::string>> names;
+  std::optional<std::set<std::string>> used_names;
   for (const TypeHistory::Key& key : keys) {
     const ObjectHistory* object = history.find_object(key);
     if (object == nullptr) continue;
@@ -180,8 +193,11 @@ std::vector<VersionCombination> list_version_combinations(StatementIdKind kind,
     }
     if (!names) names = list_column_names(text);
     for (const auto& [name, column] : object->columns) {
-      if (std::get<ObjectKind>(key) == ObjectKind::user_type || names->contains(name)) {
-        combine_versions(combinations, key, name, column, max_count);
+      if (std::get<ObjectKind>(key) == ObjectKind::user_type) {
+        combine_versions(combinations, key, name, column, /*is_used=*/true, max_count);
+      } else if (names->contains(name)) {
+        if (!used_names) used_names = list_used_column_names(plan, text);
+        combine_versions(combinations, key, name, column, used_names->contains(name), max_count);
       }
     }
   }

@@ -190,6 +190,13 @@ class HistoryEditor {
       if (new_type != new_types.end())
         select_version(column, new_type->second, history_.recovery_nonce);
     }
+    if (feature_level_ >= TypeHistory::kUnusedNameFeatureLevel) {
+      for (auto& [name, column] : object.columns) {
+        if (column.unused_name_index) continue;
+        const bool had_history = existing != nullptr && existing->columns.contains(name);
+        column.unused_name_index = had_history ? existing->columns.at(name).current_index : 0;
+      }
+    }
     if (object.generation != 0 || !object.columns.empty()) {
       history_.objects[key] = std::make_shared<ObjectHistory>(std::move(object));
     }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -29,7 +30,11 @@ struct TypeVersion {
 struct ColumnHistory {
   std::vector<TypeVersion> versions;
   uint32_t current_index = 0;
-  WIDECORE_FIELDS(versions, current_index)
+  // The version in the id of a statement that has this name only as a keyword or as the name of
+  // something else. Earlier releases use `current_index` for that, so this is its last value from
+  // before kUnusedNameFeatureLevel. Unset while it is `current_index`.
+  std::optional<uint32_t> unused_name_index;
+  WIDECORE_FIELDS(versions, current_index, unused_name_index)
 };
 
 // The history of one table name or user type name.
@@ -52,6 +57,7 @@ struct TypeHistory {
   // Below this Schema::feature_level, neither rename_count nor dropped_column_ids is recorded.
   static constexpr uint16_t kExtendedFeatureLevel = 3;
   static constexpr uint16_t kRecoveryNonceFeatureLevel = 4;
+  static constexpr uint16_t kUnusedNameFeatureLevel = 4;
 
   enum class ObjectKind : uint8_t { table, user_type };
   using Key = std::tuple<ObjectKind, std::string, std::string>;  // With keyspace and name.

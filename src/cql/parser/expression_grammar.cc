@@ -342,7 +342,9 @@ Expression parse_constant_or_marker(ParseCursor& cursor, ExpressionKind kind,
 }
 
 std::string parse_column_name(ParseCursor& cursor) {
-  return cursor.expect_identifier("a column name");
+  std::string name = cursor.expect_identifier("a column name");
+  cursor.record_column_name(name);
+  return name;
 }
 
 Expression parse_column(ParseCursor& cursor) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,8 +18,9 @@ namespace widecore::cql {
 // A `syntax` argument is a symbol, a lower-case keyword, or several separated by single spaces.
 class ParseCursor {
  public:
-  ParseCursor(std::string_view text, std::vector<Lexeme> lexemes)
-      : text_(text), lexemes_(std::move(lexemes)) {}
+  ParseCursor(std::string_view text, std::vector<Lexeme> lexemes,
+              std::set<std::string>* column_names = nullptr)
+      : text_(text), lexemes_(std::move(lexemes)), column_names_(column_names) {}
 
   const Lexeme& peek_lexeme(size_t offset = 0) const {
     return lexemes_[std::min(index_ + offset, lexemes_.size() - 1)];
@@ -48,6 +50,10 @@ class ParseCursor {
     return items;
   }
 
+  void record_column_name(const std::string& name) {
+    if (column_names_ != nullptr) column_names_->insert(name);
+  }
+
   uint32_t allocate_marker_index();
   uint32_t get_marker_count() const { return marker_count_; }
 
@@ -69,6 +75,7 @@ class ParseCursor {
 
   std::string_view text_;
   std::vector<Lexeme> lexemes_;
+  std::set<std::string>* column_names_;
   size_t index_ = 0;
   uint32_t marker_count_ = 0;
   std::optional<Error> error_;

@@ -71,9 +71,10 @@ Statement parse_any_statement(ParseCursor& cursor) {
 
 }  // namespace
 
-Result<ParsedStatement> parse_statement(std::string_view text) {
+Result<ParsedStatement> parse_statement(std::string_view text,
+                                        std::set<std::string>* column_names) {
   ASSIGN_OR_RETURN(std::vector<Lexeme> lexemes, split_lexemes(text));
-  ParseCursor cursor(text, std::move(lexemes));
+  ParseCursor cursor(text, std::move(lexemes), column_names);
   Statement statement = parse_any_statement(cursor);
   while (cursor.accept_syntax(";")) continue;
   if (cursor.peek_lexeme().kind != LexemeKind::end)

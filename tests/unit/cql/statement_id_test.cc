@@ -91,11 +91,81 @@ TEST_F(StatementIdTest, OutlastsCompatibleChanges) {
       keeps_id("SELECT * FROM t", {"ALTER TABLE t DROP score", "ALTER TABLE t ADD score double"}));
 }
 
-// A known issue: every word of the text counts as a column name.
-TEST_F(StatementIdTest, KnownIssueChangesWithAColumnThatIsNamedLikeAKeyword) {
+TEST_F(StatementIdTest, IgnoresAColumnThatIsNamedLikeAnotherWord) {
+  for (const auto& [name, text] :
+       {std::pair("ttl", "UPDATE t USING TTL ? SET score = 1 WHERE k = 1"),
+        std::pair("count", "SELECT count(score) FROM t"), std::pair("t", "SELECT score FROM t"),
+        std::pair("marker", "DELETE FROM t WHERE k = :marker")}) {
+    const std::string drop = fmt::format("ALTER TABLE t DROP {}", name);
+    const std::string add = fmt::format("ALTER TABLE t ADD {} ", name);
+    EXPECT_TRUE(keeps_id(text, {add + "int", drop, add + "bigint"})) << text;
+    EXPECT_TRUE(keeps_id(text, {drop, add + "double"})) << text;
+  }
+}
+
+TEST_F(StatementIdTest, ChangesWithAColumnInAnyClause) {
+  const auto make_table = [](std::string_view type) {
+    return fmt::format("CREATE TABLE u (k int, ttl {0}, count map<{0}, {0}>, PRIMARY KEY (k, ttl))",
+                       type);
+  };
+  for (const std::string_view text : {
+           "INSERT INTO u (k, ttl) VALUES (1, ?) USING TTL ?",
+           "UPDATE u USING TTL ? SET count = {} WHERE k = 1 AND \"ttl\" = ?",
+           "DELETE FROM u WHERE k = 1 AND (ttl) > (?)",
+           "SELECT max(ttl) FROM u",
+           "SELECT count[?] FROM u",
+           "SELECT count(*) FROM u WHERE count CONTAINS ? ALLOW FILTERING",
+       }) {
+    execute_statements({"DROP TABLE IF EXISTS u", make_table("int")});
+    EXPECT_FALSE(keeps_id(text, {"DROP TABLE u", make_table("float")})) << text;
+  }
+}
+
+TEST_F(StatementIdTest, UpgradeKeepsAnIdThatAKeywordHasChanged) {
   execute_statements({"ALTER TABLE t ADD ttl int"});
-  const bool is_id_kept = keeps_id("UPDATE t USING TTL ? SET score = 1 WHERE k = 1",
-                                   {"ALTER TABLE t DROP ttl", "ALTER TABLE t ADD ttl bigint"});
+  Schema schema = get_metadata()->get_schema();
+  const auto compute_id = [&] {
+    const std::string_view text = "UPDATE t USING TTL ? SET score = 1 WHERE k = 1";
+    const StatementPlan plan = compile_statement(text, "test", schema, {}).value();
+    return compute_statement_id(StatementIdKind::stable, plan, text, "test", schema);
+  };
+  const auto change_type = [&](TypeKind kind) {
+    AlterTable drop{{"test", "t"}};
+    AlterTable add = drop;
+    drop.dropped_columns = {"ttl"};
+    add.added_columns = {{.name = "ttl", .type = {kind}}};
+    for (const AlterTable& change : {drop, add}) {
+      Schema next = apply_schema_change(schema, change).value();
+      record_type_changes(schema, next);
+      schema = std::move(next);
+    }
+  };
+  schema.feature_level = TypeHistory::kUnusedNameFeatureLevel - 1;
+  const std::string first_id = compute_id();
+  change_type(TypeKind::text);
+  const std::string id = compute_id();
+  ASSERT_NE(id, first_id);
+  schema.feature_level = TypeHistory::kUnusedNameFeatureLevel;
+  EXPECT_EQ(compute_id(), id);
+  for (const TypeKind kind : {TypeKind::blob, TypeKind::int32}) {
+    change_type(kind);
+    EXPECT_EQ(compute_id(), id);
+  }
+}
+
+TEST_F(StatementIdTest, ChangesWithAHintedTypeThatIsNamedLikeItsColumn) {
+  execute_statements({"ALTER TABLE t ADD point frozen<point>"});
+  EXPECT_FALSE(keeps_id("SELECT to_json((frozen<point>){x: ?}) FROM t",
+                        {"DROP TABLE t", "DROP TYPE point", "CREATE TYPE point (x float)",
+                         kCreateTable, "ALTER TABLE t ADD point frozen<point>"}));
+}
+
+// A known issue: with a hint for a user type, every word of the text counts as a column name.
+TEST_F(StatementIdTest, KnownIssueChangesWithAColumnThatIsNamedLikeAKeywordAfterAHint) {
+  execute_statements({"ALTER TABLE t ADD ttl int"});
+  const bool is_id_kept =
+      keeps_id("UPDATE t USING TTL ? SET points = [(frozen<point>){x: 1}] WHERE k = 1",
+               {"ALTER TABLE t DROP ttl", "ALTER TABLE t ADD ttl bigint"});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_id_kept), "is_id_kept");
 }
 
