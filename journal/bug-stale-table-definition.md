@@ -33,5 +33,9 @@ while one is down. The old name of an unconfirmed `RENAME` counts as dropped. Te
 mutations or none, the batch is now evaluated again without the former. Tests: `MissedRemovalTest.AlterWithoutAFaultFailsNoUnloggedBatchOfTwoTables` and
 `UnloggedBatchGetsANewDefaultTtlAndAppendsToAnUnchangedTableOnce`.
 
-**Open.** A prepared batch still fails then. The node keeps no text from which to compile it again, and after Unprepared the client would repeat the applied part too.
-`MissedRemovalTest.PreparedUnloggedBatchStillFailsAfterAMissedAlter` is an expected failure.
+**Prepared batches** still failed then: the change invalidated their statements, and after Unprepared the client would repeat the applied part too. A prepared write now keeps
+its text, and the node prepares it again before it evaluates the remainder. That equals a `PREPARE` by another client, so the id still guards the types of the values. It happens only for a batch that is
+applied in part; all other requests get Unprepared as before. The text counts towards the statement cache. Tests: `PreparedBatchAlterTest.*`.
+
+**Open.** If the remainder names a renamed column, it is invalid, and the applied part cannot be undone. The batch also fails if the outcome of a refused part is unknown.
+`PreparedBatchAlterTest.KnownIssueBatchThatNamesARenamedColumnIsAppliedInPart` is an expected failure.

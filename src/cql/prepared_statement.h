@@ -18,7 +18,7 @@ struct PreparedStatement {
   std::string id;       // Empty unless a client has prepared the statement.
   std::string summary;  // See summarize_statement(). It is set together with `id`.
   StatementIdKind id_kind = StatementIdKind::stable;
-  // Set only if the statement is compiled again after a schema change, without the client.
+  // Set only if the statement may be compiled again after a schema change, without the client.
   std::string text;
   std::string session_keyspace;
   // Whether all clients that have `id` have the current result columns.

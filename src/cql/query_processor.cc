@@ -25,6 +25,7 @@ void begin_response(Response& response, ConsistencyLevel consistency, Bytes stat
   response.warnings.clear();
   response.trace = {};
   response.applied_tables.clear();
+  response.batch_statements.clear();
   response.error_context.operation = OperationKind::other;
   response.error_context.consistency = consistency;
 }
@@ -178,6 +179,14 @@ Task<Result<StatementPointer>> QueryProcessor::compile_query(const Session& sess
 
 std::shared_ptr<void> QueryProcessor::reserve_statement(Bytes id) {
   return statements_->get_cache().reserve_statement(id);
+}
+
+Task<> QueryProcessor::recompile_statements(std::span<const StatementPointer> statements) {
+  for (const StatementPointer& statement : statements) {
+    if (statement == nullptr) continue;
+    if (!co_await statements_->recompile_statement(*statement)) co_return;
+    co_await yield_if_needed();
+  }
 }
 
 StatementKind QueryProcessor::find_statement_kind(Bytes id) {

@@ -86,6 +86,9 @@ class QueryProcessor {
   Duration get_default_timeout() const;
   // See StatementCache::reserve_statement().
   std::shared_ptr<void> reserve_statement(Bytes id);
+  // Prepares the Response::batch_statements again, because after Unprepared the client would repeat
+  // the applied part of its batch. It stops at a statement that has lost its id.
+  Task<> recompile_statements(std::span<const std::shared_ptr<const PreparedStatement>> statements);
 
   // Like execute_request(), but a SELECT keeps its state in the empty `select`, and may end later
   // through `listener`. Nothing is returned in that case, and a cached read needs no coroutine.

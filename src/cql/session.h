@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -98,6 +99,8 @@ struct Response {
   replication::RequestTrace trace;
   // After stale_metadata: the tables whose part of a batch is complete, and must not be repeated.
   std::vector<Uuid> applied_tables;
+  // With `applied_tables`: the statements of that batch. Those of unprepared entries may be null.
+  std::vector<std::shared_ptr<const PreparedStatement>> batch_statements;
   // Of a read or write: the id or text of its first statement. It points into the request.
   Bytes statement;
   bool is_statement_prepared = false;

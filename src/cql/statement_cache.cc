@@ -11,7 +11,7 @@ std::pair<uint64_t, uint64_t> make_key(Bytes id) {
 }
 
 size_t get_cached_bytes(const PreparedStatement& statement) {
-  return statement.plan->estimated_bytes + statement.plan->implied_bytes;
+  return statement.plan->estimated_bytes + statement.plan->implied_bytes + statement.text.size();
 }
 
 }  // namespace
@@ -31,7 +31,8 @@ const StatementPointer* StatementCache::find_statement(Bytes id) {
 Result<> StatementCache::insert_statement(Bytes id, StatementPointer statement) {
   const size_t size = get_cached_bytes(*statement);
   const size_t limit =
-      std::min(capacity_bytes_ / 8 + statement->plan->implied_bytes, capacity_bytes_);
+      std::min(capacity_bytes_ / 8 + statement->plan->implied_bytes + statement->text.size(),
+               capacity_bytes_);
   if (size > limit) {
     return make_invalid_error("the prepared statement needs {} bytes; the limit is {}", size,
                               limit);

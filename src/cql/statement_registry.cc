@@ -58,7 +58,9 @@ Result<PreparedStatement> compile_with_id(std::string_view text, std::string_vie
   statement.id = compute_statement_id(*id_kind, *statement.plan, text, keyspace, schema);
   statement.marker_digest = compute_marker_digest(*statement.plan, schema);
   statement.earlier_marker_types = list_earlier_marker_types(*statement.plan, schema);
-  if (needs_recompilation(statement, text) && schema.type_history != nullptr) {
+  const bool is_write = std::holds_alternative<ModificationPlan>(statement.plan->body) ||
+                        std::holds_alternative<BatchPlan>(statement.plan->body);
+  if ((is_write || needs_recompilation(statement, text)) && schema.type_history != nullptr) {
     statement.text = text;
     statement.session_keyspace = keyspace;
   }
@@ -127,12 +129,23 @@ Task<Result<StatementPointer>> StatementRegistry::compile_for_session(Session& s
   co_return statement;
 }
 
+Task<bool> StatementRegistry::recompile_statement(const PreparedStatement& statement) {
+  if (find_statement(statement.id) != nullptr) co_return true;
+  if (statement.text.empty()) co_return false;
+  Session session{.statement_id_kind = statement.id_kind, .unprepared_ids = {statement.id}};
+  const Result<StatementPointer> compiled =
+      co_await compile_for_session(session, statement.text, statement.session_keyspace);
+  if (!compiled || (*compiled)->id != statement.id) co_return false;
+  co_return cache_.insert_statement(statement.id, *compiled).has_value();
+}
+
 StatementPointer StatementRegistry::refresh_statement(const PreparedStatement& statement) const {
   const Schema& schema = services_.cluster.get_metadata()->get_schema();
   StatementPointer current = attach_placement(statement);
   if (current != nullptr && has_current_user_types(*current->plan, schema)) return current;
   // Without a type history, an equal id does not imply compatible types.
   if (statement.text.empty() || schema.type_history == nullptr) return nullptr;
+  if (!needs_recompilation(statement, statement.text)) return nullptr;
   Result<PreparedStatement> compiled =
       compile_with_id(statement.text, statement.session_keyspace, statement.id_kind, schema,
                       services_.system_schema);

@@ -21,6 +21,9 @@ class StatementRegistry {
   // Compiles the statement of a PREPARE request, with the id that select_prepared_id() returns.
   Task<Result<StatementPointer>> compile_for_session(Session& session, std::string_view text,
                                                      std::string keyspace);
+  // Has the effect of another client's PREPARE of the write `statement`, if a schema change has
+  // invalidated it. Returns whether its id is valid afterwards.
+  Task<bool> recompile_statement(const PreparedStatement& statement);
 
   // Returns nullptr if `id` is unknown, or if a schema change has invalidated the statement.
   // Any statement that it returns for `id` gives bound values the meaning that the client intended.

@@ -242,26 +242,76 @@ TEST_F(MissedRemovalTest, UnloggedBatchGetsANewDefaultTtlAndAppendsToAnUnchanged
   EXPECT_EQ(result->get_row(0)[0].get_bytes(), "[7]");
 }
 
-// An expected failure: see journal/bug-stale-table-definition.md.
-TEST_F(MissedRemovalTest, PreparedUnloggedBatchStillFailsAfterAMissedAlter) {
-  ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY)"));
-  const std::string text = fmt::format(
-      "BEGIN UNLOGGED BATCH {}; INSERT INTO simulation.other (id) VALUES (2) APPLY BATCH",
-      kInsertRow);
-  const auto execute_request = [&](const auto& request) {
+class PreparedBatchAlterTest : public MissedRemovalTest {
+ protected:
+  static constexpr std::string_view kAppend =
+      "UPDATE simulation.other SET l = l + [7] WHERE id = 2";
+
+  void SetUp() override {
+    MissedRemovalTest::SetUp();
+    ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY, l list<int>)"));
+  }
+
+  template <typename Request>
+  Result<ByteBuffer> execute_request(const Request& request) {
     std::vector<ByteBuffer> frames;
     frames.push_back(make_frame(request));
     return std::move(execute_frames(std::move(frames))[0].message);
-  };
-  const ByteBuffer prepared = execute_request(protocol::PrepareRequest{text}).value();
-  ByteReader reader(prepared);
-  protocol::read_int(reader);
-  const protocol::ExecuteRequest request{protocol::read_string(reader),
-                                         {.consistency = ConsistencyLevel::quorum}};
+  }
+  std::string prepare_statement(std::string_view text) {
+    const ByteBuffer prepared = execute_request(protocol::PrepareRequest{text}).value();
+    ByteReader reader(prepared);
+    protocol::read_int(reader);
+    return std::string(protocol::read_string(reader));
+  }
+  std::string prepare_batch(std::string_view insert) {
+    return prepare_statement(
+        fmt::format("BEGIN UNLOGGED BATCH {}; {} APPLY BATCH", insert, kAppend));
+  }
+  Result<ByteBuffer> execute_prepared(Bytes id) {
+    return execute_request(protocol::ExecuteRequest{id, {.consistency = ConsistencyLevel::quorum}});
+  }
+
+  void expect_one_append() {
+    const auto result = client::ResultSet::decode(
+        execute_query(1, "SELECT toJson(l) FROM simulation.other WHERE id = 2").value());
+    EXPECT_EQ(result->get_row(0)[0].get_bytes(), "[7]");
+  }
+  void expect_expiring_row() {
+    EXPECT_EQ(count_rows(1, kSelectRow), 1U);
+    EXPECT_EQ(count_rows_after_healing(kSelectRow), 0U);
+  }
+};
+
+TEST_F(PreparedBatchAlterTest, BatchStatementGetsANewDefaultTtlAndAppendsOnce) {
+  const std::string id = prepare_batch(kInsertRow);
   change_schema_during_pause({&kSetDefaultTtl, 1});
-  const auto error_code = get_error_code(execute_request(request));
+  ASSERT_OK(execute_prepared(id));
+  expect_expiring_row();
+  expect_one_append();
+}
+
+TEST_F(PreparedBatchAlterTest, BatchRequestGetsANewDefaultTtlAndAppendsOnce) {
+  const std::string ids[] = {prepare_statement(kInsertRow), prepare_statement(kAppend)};
+  protocol::BatchRequest batch;
+  batch.type = protocol::BatchType::unlogged;
+  batch.consistency = ConsistencyLevel::quorum;
+  for (const std::string& id : ids) batch.entries.push_back({true, id, {}});
+  change_schema_during_pause({&kSetDefaultTtl, 1});
+  ASSERT_OK(execute_request(batch));
+  expect_expiring_row();
+  expect_one_append();
+}
+
+// A known issue: the remainder of the batch is invalid, and the applied part cannot be undone.
+TEST_F(PreparedBatchAlterTest, KnownIssueBatchThatNamesARenamedColumnIsAppliedInPart) {
+  const std::string id = prepare_batch(kInsertRow);
+  const std::string_view changes[] = {"ALTER TABLE simulation.t RENAME id TO renamed"};
+  change_schema_during_pause(changes);
+  const auto error_code = get_error_code(execute_prepared(id));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ErrorCode::replica_failure), "error_code");
-  EXPECT_EQ(count_rows_after_healing(kSelectRow), 0U);
+  EXPECT_EQ(count_rows_after_healing("SELECT kept FROM simulation.t WHERE renamed = 1"), 0U);
+  expect_one_append();
 }
 
 TEST_F(MissedRemovalTest, DefaultTtlDoesNotChangeBesideAnIsolatedNode) {
@@ -792,6 +842,24 @@ TEST_F(TruncationOrderTest, HeldTableIsUnavailableAndReported) {
   const server::HealthReport report = simulation.run_task(
       cluster.get_machine(0), [&] { return server::assess_health(cluster.get_node(0)); });
   EXPECT_THAT(report.problems, testing::Contains(testing::HasSubstr("requests for single.t")));
+}
+
+// A known issue: until 750 ms after the first of them, the waiting requests keep their memory.
+TEST_F(TruncationOrderTest, KnownIssueStartOfAHoldDelaysAnotherTable) {
+  ASSERT_NO_FATAL_FAILURE(create_held_table());
+  for (int connection_index = 0; connection_index < 15; ++connection_index) {
+    client.spawn_task([this]() -> Task<> {
+      co_await send_frames(make_query_frames("SELECT * FROM single.t WHERE k = {}", 200));
+    });
+  }
+  simulation.run_for(50ms);
+  const Duration start_time = simulation.get_elapsed_time();
+  const Result<ByteBuffer> reply = execute_query(0, kSelectRow);
+  ASSERT_TRUE(reply || reply.error().code == ErrorCode::overloaded) << reply.error().message;
+  const bool is_served_in_time = reply && simulation.get_elapsed_time() - start_time < 50ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served_in_time), "is_served_in_time");
+  simulation.run_for(5s);
+  EXPECT_OK(execute_query(0, kSelectRow));
 }
 
 TEST_F(TruncationOrderTest, LongHoldDelaysNoOtherTable) {

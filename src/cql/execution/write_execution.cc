@@ -332,7 +332,9 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock&
         co_await writes.add_statement(plan.modifications[index], *statement->replica_maps[index]));
   }
   store_void_result(response);
-  co_return co_await writes.apply_mutations();
+  Result<> status = co_await writes.apply_mutations();
+  if (!response.applied_tables.empty()) response.batch_statements = {statement};
+  co_return status;
 }
 
 Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
@@ -364,7 +366,11 @@ Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& c
     CO_RETURN_IF_ERROR(co_await writes.add_statement(*plan, *statement.replica_maps[0]));
   }
   store_void_result(response);
-  co_return co_await writes.apply_mutations();
+  Result<> status = co_await writes.apply_mutations();
+  if (!response.applied_tables.empty()) {
+    response.batch_statements.assign(statements.begin(), statements.end());
+  }
+  co_return status;
 }
 
 }  // namespace widecore::cql

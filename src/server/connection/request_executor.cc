@@ -397,13 +397,18 @@ Task<Result<>> RequestExecutor::replan_request(const Request& request, cql::Arri
   bool may_be_stored = false;
   std::vector<Uuid> applied_tables;
   arrival.applied_tables = &applied_tables;
+  std::vector<std::shared_ptr<const cql::PreparedStatement>> batch_statements;
   while (true) {
+    if (!response.batch_statements.empty()) {
+      batch_statements = std::exchange(response.batch_statements, {});
+    }
     applied_tables.insert(applied_tables.end(), response.applied_tables.begin(),
                           response.applied_tables.end());
     may_be_stored |=
         replication::get_stale_write_state(refusal) != replication::StaleWriteState::not_stored;
     co_await services_.cluster.wait_for_epoch(refused_epoch + 1,
                                               get_cached_time() + kReplanInterval);
+    co_await services_.processor.recompile_statements(batch_statements);
     refused_epoch = services_.cluster.get_metadata()->get_epoch();
     Result<> result = co_await services_.processor.execute_request(handshake_.get_session(),
                                                                    request, response, arrival);
