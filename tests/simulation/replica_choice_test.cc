@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/lookup_fixture.h"
 
 namespace widecore::simulation {
@@ -139,6 +141,16 @@ TEST_F(ReplicaChoiceTest, UniformlySlowDisksMoveNoReads) {
   for (size_t node = 0; node < kNodeCount; ++node) get_disk(node).max_latency = 10ms;
   run_period(200ms);
   expect_no_moved_reads();
+}
+
+// A known issue: a core seems slower than the others until their tail latencies have risen too.
+TEST_F(ReplicaChoiceTest, KnownIssueOnsetOfUniformlySlowDisksMovesReads) {
+  for (size_t node = 0; node < kNodeCount; ++node) get_disk(node).max_latency = 10ms;
+  const Period onset = run_period(200ms);
+  const double moved_count =
+      onset.remote_read_count + onset.server_hedge_count + onset.client_hedge_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(moved_count, 0.005 * onset.read_count), "moved_count");
+  EXPECT_EQ(onset.failure_count, 0);
 }
 
 TEST_F(ReplicaChoiceTest, UniformlySlowLinksMoveNoReads) {

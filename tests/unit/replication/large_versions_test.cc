@@ -70,5 +70,45 @@ TEST(LargeVersionsTest, AlternatingPagesOfOversizedPartitionsRepeatNoLargeReads)
   EXPECT_EQ(count_replica_reads("first", 595), first_count - 4);
 }
 
+// A known issue: each read holds one of few permits for several round trips.
+TEST(OversizedVersionsTest, KnownIssueConcurrentReadsWaitForEachOther) {
+  constexpr int kPartitionCount = 13;
+  ReplicaCluster cluster{
+      {{1}, {1}, {1}}, {.replication_factor = 3}, 1, {.uses_tracked_reads = false}};
+  cluster.get_machine(2).kill_process();
+  const std::string large_value(100_KiB, 'x');
+  for (int index = 0; index < kPartitionCount; ++index) {
+    for (uint32_t row = 0; row < 45; ++row) {
+      cluster.write_to_store(0, std::to_string(index), make_row_deletion(0, row, 5));
+      cluster.write_to_store(1, std::to_string(index), make_row_write(0, row, 4, large_value));
+      if (row >= 4) continue;
+      cluster.write_to_store(0, std::to_string(index), make_row_write(1, row, 4, large_value));
+    }
+  }
+  cluster.simulation.set_network_options({.min_latency = 10ms, .max_latency = 10ms});
+  ByteBuffer ranges;
+  append_range(ranges, {make_prefix({0, 44}), make_prefix({0, 45})});
+  const auto read_slice = [&](std::string key) -> Task<> {
+    const ReadCommand command{make_partition_key(key), {.ranges = ranges}, kDefaultByteLimit, kNow};
+    EXPECT_OK(co_await cluster.get_node(0).coordinators[0]->read(
+        cluster.get_replica_map(), command,
+        {ConsistencyLevel::quorum, get_monotonic_time() + 20s}));
+  };
+  const auto measure_reads = [&](int first_index, int end_index) {
+    const Duration start_time = cluster.simulation.get_elapsed_time();
+    cluster.simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
+      WaitGroup reads;
+      for (int index = first_index; index < end_index; ++index) {
+        reads.spawn(read_slice(std::to_string(index)));
+      }
+      co_await reads.wait();
+    });
+    return to_seconds(cluster.simulation.get_elapsed_time() - start_time);
+  };
+  const double single_seconds = measure_reads(0, 1);
+  const double concurrent_seconds = measure_reads(1, kPartitionCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(concurrent_seconds, 2 * single_seconds), "concurrent_seconds");
+}
+
 }  // namespace
 }  // namespace widecore::replication
