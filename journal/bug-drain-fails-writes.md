@@ -20,6 +20,9 @@ a driver that has just sent a request from one that has not.
 No later time helps either. A pooled driver may keep an idle connection for ever, so the node must close it at some time. Until one link delay after
 a driver sends a request, that run equals the one in which it sends none.
 
+A `REMOVED_NODE` event, so that the driver closes the connection itself, was not built. The source of the Python driver shows that the shutdown of a pool closes
+its connections without waiting for their requests, which is the same failure.
+
 **Cost.** A frozen client delays a stop by up to 2 s, and may then still lose a request. With no node connected, a request fails after 0.6 s instead of at once.
 
 **Tests.** `ClientAvailabilityTest.DrainLosesNoWriteInTransit` and `FourNodeClientTest.DecommissionFailsNoWrite`.

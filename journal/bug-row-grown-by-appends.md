@@ -13,6 +13,8 @@ The SSTable writer makes two fewer copies of a large row. Neither removes the li
 other got nothing, where it must accept them. After healing, the row exceeds the limit. At `QUORUM`, each of the three pairs of replicas can likewise accept half of the limit.
 
 **Why a higher limit cannot fix it.** A frame has at most 256 MiB, and a page ends only between rows, so some acknowledged collection always exceeds a response.
+A limit of 255 MiB was tried and undone. On a single node with one core of 512 MiB, a list of 128 MiB was then returned, with a peak resident size of 1,318 MiB, and one of 256 MiB
+failed as before, with 2,030 MiB. With replicas it would also need larger internode messages, which earlier releases refuse.
 
 | Considered | Verdict |
 |---|---|

@@ -18,4 +18,7 @@ The evidence was at first only the first sector of another file, so the start fa
 a salvage in run 2 discards intact data, perhaps on all replicas that share the storage. Two other kinds of evidence were considered, and not built. A readable directory of the same filesystem may be on another
 member of a concatenated volume. A probe that is written and read back also succeeds on a volume that loads its old blocks from an unreachable snapshot.
 
+**Failed attempt.** Taking control files also from the parent directory made the read of `SalvagingReadTest.KnownIssue*` succeed. It was undone: in run 2 both copies of a
+manifest would count as damaged, and that start frees all SSTables of the core before it has reached any replica.
+
 **Tests.** `SalvagingReadTest.WholeFileLosesABadSectorButNothingOnAFailingDisk`, `CommitLogTest.UnreadableFirstSectorsOfAllSegmentsAreReportedAsALoss`.
