@@ -72,7 +72,12 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   const SchemaLeases::Write lease_write{replica_map, mutation.key, plan, options};
   StaleWriteState stale_state = StaleWriteState::precedes_change;
   if (!schema_leases_.try_use_lease(lease_write)) {
+    const MonotonicTime start_time = get_cached_time();
     Result<bool> has_lease = co_await schema_leases_.acquire_lease(lease_write);
+    if (const Duration wait = get_cached_time() - start_time;
+        options.trace != nullptr && wait >= RequestTrace::kMinWait) {
+      options.trace->peer_wait += wait;
+    }
     if (!has_lease) {
       if (has_lease.error().code == ErrorCode::stale_metadata) {
         co_await cluster_.wait_for_epoch(options.schema_epoch + 1, options.deadline);

@@ -922,6 +922,13 @@ TEST_F(NodeTest, SlowRequestsAreAttributedToTheDiskOrAPeer) {
       "APPLY BATCH");
   EXPECT_EQ(count_slow_requests("disk"), initial_disk_count + 1);
   EXPECT_EQ(count_slow_requests("peer"), initial_peer_count + 4);
+
+  // Each of these writes waits as long for its schema lease as for the peer's acknowledgement.
+  for (int count = 0; count < 20; ++count) {
+    simulation_.run_for(5s);
+    execute_statement("INSERT INTO ks.t (k) VALUES (6)");
+  }
+  EXPECT_EQ(count_slow_requests("peer"), initial_peer_count + 24);
 }
 
 TEST_F(NodeTest, StatusNamesAPeerWhoseClockIsWrong) {
