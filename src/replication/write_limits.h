@@ -16,4 +16,7 @@ inline int get_max_reconnect_count(const ReplicaMap& replica_map) {
   return replica_map.get_next_placement() != nullptr ? 32 : 4;
 }
 
+// The same within one round, for each replica.
+inline constexpr uint8_t kMaxRoundReconnectCount = 8;
+
 }  // namespace widecore::replication

@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "replication/messages/messages.h"
+#include "replication/write_limits.h"
 
 namespace widecore::replication {
 
@@ -134,8 +135,12 @@ bool ReadRound::retract_superseded_answers() {
 
 void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
   // The connection may have led to an earlier process of the replica, so it gets a second one.
+  // A write lasts long enough for several fences to close the connections of a healthy replica.
+  const bool may_be_fenced = settings_.kind == RequestKind::forwarded_write &&
+                             attempt.peer != nullptr && !attempt.peer->is_backing_off();
   if (error.code == ErrorCode::connection_failed && attempt.target->is_live &&
-      !std::exchange(attempt.has_lost_connection, true)) {
+      attempt.reconnect_count < (may_be_fenced ? kMaxRoundReconnectCount : 1)) {
+    ++attempt.reconnect_count;
     attempt.state = State::unused;
     lower_score(attempt);
   } else {

@@ -114,7 +114,7 @@ class ReadRound {
     const PlannedReplica* target = nullptr;
     Quorum::GroupIndex group = 0;
     State state = State::unused;
-    bool has_lost_connection = false;
+    uint8_t reconnect_count = 0;
     uint32_t move_count = 0;          // That of `peer` at `start_time`.
     const rpc::Peer* peer = nullptr;  // Null unless the request was sent to another node.
     MonotonicTime start_time;

@@ -1,6 +1,7 @@
 #include "replication/write/write_round.h"
 
 #include "base/assert.h"
+#include "replication/write_limits.h"
 
 namespace widecore::replication {
 namespace {
@@ -132,6 +133,17 @@ bool WriteRound::schedule_resend(Attempt& attempt, const Error& error) {
   return true;
 }
 
+// A fence closes the connections of a healthy replica, and another that counts may be frozen.
+bool WriteRound::should_reconnect(const Attempt& attempt, const Error& error) const {
+  if (error.code != ErrorCode::connection_failed || is_released_ || has_outcome_.is_set()) {
+    return false;
+  }
+  const rpc::Peer& peer = *attempt.target.replica->peer;
+  return attempt.target.is_live && attempt.target.group != Quorum::kNoGroup &&
+         attempt.reconnect_count < kMaxRoundReconnectCount && !peer.is_backing_off() &&
+         !peer.is_banned();
+}
+
 void WriteRound::enqueue_attempt(Attempt& attempt, ResendQueue& queue) {
   attempt.awaits_resend = true;
   queue.add_write(attempt, deadline_);
@@ -180,6 +192,11 @@ void WriteRound::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& /*
 
 void WriteRound::complete_attempt(Attempt& attempt, const Error* error) {
   if (error != nullptr && schedule_resend(attempt, *error)) return;
+  if (error != nullptr && should_reconnect(attempt, *error)) {
+    ++attempt.reconnect_count;
+    attempt.awaits_resend = true;
+    return resend_attempt(attempt);
+  }
   mark_attempt_ended(attempt, error == nullptr);
   if (error != nullptr) {
     factory_.gate_.follow_refusal(*attempt.target.replica, *error);

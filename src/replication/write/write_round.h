@@ -59,6 +59,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
     bool is_in_flight = false;
     bool is_acknowledged = false;
     bool awaits_resend = false;  // It stays in flight meanwhile.
+    uint8_t reconnect_count = 0;
     // Set if the write is in this core's log, from which catch-up can repeat it.
     std::optional<PendingWrites::Ticket> ticket;
   };
@@ -71,6 +72,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   void send_to_peer(Attempt& attempt);
   // Returns false unless `error` is a full queue, and the owner is still waiting.
   bool schedule_resend(Attempt& attempt, const Error& error);
+  bool should_reconnect(const Attempt& attempt, const Error& error) const;
   void enqueue_attempt(Attempt& attempt, ResendQueue& queue);
   void resend_attempt(Attempt& attempt);
   void mark_attempt_started(Attempt& attempt);
@@ -124,8 +126,9 @@ class WriteRoundFactory {
   Error describe_memory_timeout() const;
 
   // Copies `mutation` to all replicas of `plan`, whose first must be this core. Replicas that are
-  // considered down are tried too, so that a returning node misses nothing. One whose queue is full
-  // gets the write again until the round is released, so the mutation must outlive the handle.
+  // considered down are tried too, so that a returning node misses nothing. One whose queue is
+  // full, or whose connection is lost, gets the write again until the round is released, so the
+  // mutation must outlive the handle.
   WriteRound::Handle start_round(const ReplicaPlan& plan, const Mutation& mutation,
                                  const MutationStamp& stamp, MonotonicTime deadline);
 

@@ -101,6 +101,56 @@ TEST_F(HooksTest, FenceDiscardsAcknowledgementThatWasAlreadyCounted) {
   EXPECT_EQ(get_error_code(result.value()), ErrorCode::timeout);
 }
 
+TEST_F(HooksTest, FenceOnEitherSideBesideAPausedReplicaFailsNoWrite) {
+  ASSERT_OK(cluster.write_partition(0, kKey, kRow, all));
+  cluster.get_machine(2).pause_process();
+  DiskOptions& disk = cluster.get_machine(1).get_disk().get_options();
+  disk.min_latency = disk.max_latency = 50ms;
+  for (const size_t fencing_node : {0, 1}) {
+    std::optional<Result<>> result;
+    cluster.get_machine(0).spawn_task([&]() -> Task<> {
+      result = co_await get_coordinator(0).write(cluster.get_replica_map(),
+                                                 {make_partition_key(kKey), kRow},
+                                                 ReplicaCluster::make_options(quorum));
+    });
+    cluster.simulation.run_for(10ms);
+    EXPECT_FALSE(result.has_value());
+    cluster.simulation.run_task(cluster.get_machine(fencing_node), [&] {
+      return get_coordinator(fencing_node).fence_replica(cluster.get_node_id(1 - fencing_node));
+    });
+    ASSERT_TRUE(cluster.simulation.run_until([&] { return result.has_value(); }, 2s));
+    EXPECT_OK(result.value());
+  }
+}
+
+TEST(ForwardedFenceTest, RepeatedFencesBesideAPausedReplicaFailNoWrite) {
+  ReplicaCluster cluster{{{1}, {1}, {1}, {1}}};
+  std::string key = "key";
+  while (cluster.is_replica(0, key)) key += "x";
+  ASSERT_OK(cluster.write_partition(0, key, kRow, all));
+  cluster.get_machine(3).pause_process();
+  for (const size_t index : {1, 2}) {
+    DiskOptions& disk = cluster.get_machine(index).get_disk().get_options();
+    disk.min_latency = disk.max_latency = 60ms;
+  }
+  Coordinator& coordinator = *cluster.get_node(0).coordinators[0];
+  std::optional<Result<>> result;
+  cluster.get_machine(0).spawn_task([&]() -> Task<> {
+    result = co_await coordinator.write(cluster.get_replica_map(), {make_partition_key(key), kRow},
+                                        {quorum, get_monotonic_time() + 1500ms});
+  });
+  for (int fence_count = 0; fence_count < 4; ++fence_count) {
+    cluster.simulation.run_for(50ms);
+    for (const size_t index : {1, 2}) {
+      cluster.simulation.run_task(cluster.get_machine(0), [&] {
+        return coordinator.fence_replica(cluster.get_node_id(index));
+      });
+    }
+  }
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return result.has_value(); }, 2s));
+  EXPECT_OK(result.value());
+}
+
 TEST_F(HooksTest, RefusedMutationIsAnExplicitFailure) {
   FixedPurgeState purge_state;
   purge_state.refuses_mutations = true;
