@@ -692,6 +692,30 @@ TEST_F(AbsentNewWitnessTest, WitnessThatWasIsolatedVerifiesNoDisk) {
 }
 
 // A witness is up, but exchanges no data until the metadata log has committed a change.
+// The holder is dead, and the restarted node crashes soon after a partition.
+class HealedPartitionWitnessTest : public WitnessTest {
+ protected:
+  void SetUp() override {
+    start_cluster({1, 1, 1, 1, 1});
+    simulation_.run_for(3s);
+    stop_node(kHolder);
+  }
+};
+
+// An expected failure: see journal/bug-restart-after-partition-waits.md.
+TEST_F(HealedPartitionWitnessTest, KnownIssueCrashBeforeTheNextObservationWaits) {
+  for (const size_t index : {3, 4}) {
+    simulation_.partition_machines(*machines_[kRestarted], *machines_[index]);
+  }
+  simulation_.run_for(10s);
+  simulation_.heal_network();
+  machines_[kRestarted]->cut_power();
+  start_node(kRestarted);
+  simulation_.run_for(40s);
+  ASSERT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.1:7000 is down"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered(kRestarted)), "has_recovered");
+}
+
 class InactiveWitnessTest : public WitnessTest {
  protected:
   void SetUp() override { start_cluster({1, 1, 1, 1}); }
