@@ -84,3 +84,9 @@ Test: `DelayedTruncationTest.DiscardsNothingAfterItsKeyspaceWasDroppedAndCreated
 
 **Open.** A repeated `DROP ... IF EXISTS` of an absent target changes nothing, so no outcome has its timestamp, and the delayed original drops what is created next.
 `DelayedTruncationTest.StillDiscardsLaterWritesAfterARepetitionWithoutAnEffect` is an expected failure. A fix would log such statements; that is untried.
+
+## Only the CREATE KEYSPACE has a timestamp
+
+**Open.** A delayed `TRUNCATE` or `DROP TABLE` is not compared with the last `CREATE` of its keyspace, so it discards rows if no other later statement had a timestamp.
+That comparison was rejected without an attempt: a client with a slow clock could not truncate or drop its own table in a keyspace that another client has just created.
+`DelayedKeyspaceTest.KnownIssueTruncationFromBeforeTheKeyspaceDiscardsRows` is an expected failure.
