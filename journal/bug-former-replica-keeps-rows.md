@@ -22,7 +22,8 @@ A snapshot of 0.1.0 records no ranges, and is not filtered.
 A node whose disk was rolled back to before a topology change kept the ranges that it had released, which cost only space. It now compares the metadata with which it started
 to the present one, and repeats the cleanup if it has lost a token without one. As for an erasure, that waits for the metadata quorum and a stable ring, and a removed node discards nothing.
 A cleanup at each start was rejected: it flushes, and splits the files that span a foreign range. If the node restarts again between saving the newer metadata and the cleanup, the rows still stay; remembering
-that needs a new field in a state file. The placement epoch of the last cleanup in `recovery_state` fixed that in a test, but was not merged: it alters the simulation's
+that needs a new field in a state file. An attempt saved the placement epoch of the last cleanup in `recovery_state`, and passed this bug's test. It was not kept: it can cause needless cleanups after a restart,
+and with it `RepairTest.TransferFollowsDifference` measured 10.15% instead of 9.99%, against a limit of 10%, probably only through another random sequence. The placement epoch of the last cleanup in `recovery_state` fixed that in a test, but was not merged: it alters the simulation's
 random sequence, and `RepairTest.TransferFollowsDifference`, which measures 9.9% to 10.1% depending on that sequence, then exceeds its limit of 10%.
 
 ## Cost

@@ -67,5 +67,6 @@ The test found a second cause: a seed recorded its contacts only after it had lo
 **Fix.** Name resolution has its own thread, so the delay that protected the auxiliary thread is gone. A known `host_id` needs no resolution. A seed waits 10 s for an answer, and founds no cluster while a connected node owes one.
 
 **Cost.** One thread. A node that connects to a new cluster's seed and then loses power delays the founding by up to 10 s.
+Seeds without `host_id` wait while the resolution takes longer. Answering from the addresses of the member's start would end that, but would admit another cluster's seeds at addresses that the names have left.
 
 **Tests.** `TakeoverTest.*SlowNameResolution`, `TakeoverTest.*AfterAnEarlierResolverTimeout`, `test_blocked_name_resolution_delays_no_request`.

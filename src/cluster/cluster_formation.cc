@@ -173,11 +173,11 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
         "found another cluster, run accept-data-loss on this node",
         format_socket_address(*ambiguous_contact_)));
   } else if (unresponsive_contact && !progress_.is_takeover_forced()) {
-    progress_.report_takeover_wait(
-        fmt::format("this node has no data, and waits for an answer of {}, which has connected to "
-                    "it and may be a "
-                    "member; to found another cluster, run accept-data-loss on this node",
-                    format_socket_address(*unresponsive_contact)));
+    progress_.report_takeover_wait(fmt::format(
+        "this node has no data, and waits for an answer of {}, which may be a member whose name "
+        "resolution is slow; to rejoin without that, set host_id to the earlier id of this node; "
+        "to found another cluster, run accept-data-loss on this node",
+        format_socket_address(*unresponsive_contact)));
   } else if (!founding_time_ || get_monotonic_time() < *founding_time_) {
     report_wait("no seed is a member, so this node founds a cluster unless a member connects soon");
   } else {
