@@ -118,12 +118,31 @@ Result<> MarkerRefresh::check_values(const PreparedStatement& statement,
   if (std::exchange(progress.marker_digest, statement.marker_digest) != statement.marker_digest) {
     progress.prepare_count = 0;
   } else if (progress.prepare_count == kNodejsPrepareCount) {
-    // It repeats a BATCH with the earlier types.
-    return check_has_all_fields(statement.plan->markers, values, "send the request again",
-                                statement.earlier_marker_types,
-                                is_batch_entry && may_be_outdated(statement, values));
+    return check_nodejs_values(statement, values, is_batch_entry);
   }
   progress.is_prepare_requested = true;
+  return make_refresh_error();
+}
+
+// The driver repeats a BATCH with the earlier types. It also shares the types between connections,
+// so a node that has missed a change can replace those that this connection has loaded.
+Result<> MarkerRefresh::check_nodejs_values(const PreparedStatement& statement,
+                                            std::span<const Value> values, bool is_batch_entry) {
+  constexpr std::string_view kRemedy = "send the request again";
+  const std::span<const BindMarker> markers = statement.plan->markers;
+  Result<> status = check_has_all_fields(markers, values, kRemedy, statement.earlier_marker_types,
+                                         is_batch_entry && may_be_outdated(statement, values));
+  if (status) return status;
+  // The current types can give the error about a renamed field too. Each Unprepared for such a
+  // batch would extend `repetition_deadline_`, until which an explicit null is refused.
+  if (is_batch_entry && check_has_all_fields(markers, values, kRemedy)) return status;
+  const uint64_t hash = compute_hash(statement.id, hash_entry_values(values));
+  if (refreshed_value_hashes_.erase(hash) != 0) return status;
+  if (refreshed_value_hashes_.size() == kMaxEntryHashCount) {
+    refreshed_value_hashes_.clear();
+    return status;
+  }
+  refreshed_value_hashes_.insert(hash);
   return make_refresh_error();
 }
 

@@ -38,6 +38,8 @@ class MarkerRefresh {
   };
 
   bool is_tracked(const PreparedStatement& statement) const;
+  Result<> check_nodejs_values(const PreparedStatement& statement,
+                               std::span<const protocol::Value> values, bool is_batch_entry);
   Result<> check_python_values(const PreparedStatement& statement,
                                std::span<const protocol::Value> values);
   // Whether a batch entry may have been encoded before a change of a table of `statement`.
@@ -50,6 +52,9 @@ class MarkerRefresh {
   // The entries of the batches that got Unprepared, which the driver may repeat until the deadline.
   std::set<uint64_t> unprepared_entry_hashes_;
   MonotonicTime repetition_deadline_ = MonotonicTime::min();
+  // Outdated values that got Unprepared. Their repetition is Invalid, which ends a driver's
+  // retries.
+  std::set<uint64_t> refreshed_value_hashes_;
   std::map<std::string, Progress, std::less<>> progress_by_statement_id_;
 };
 

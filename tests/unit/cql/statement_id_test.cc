@@ -360,19 +360,24 @@ TEST_F(MarkerRefreshTest, NodejsWritesOnlyAfterItHasLoadedTheCurrentType) {
     }
     EXPECT_EQ(write_point(3), std::nullopt);
   };
+  const auto expect_refusal = [&](int field_count, int32_t field_size = -1) {
+    EXPECT_EQ(write_point(field_count, field_size), ErrorCode::unprepared);
+    prepare_statement(kWritePoint);
+    EXPECT_EQ(write_point(field_count, field_size), ErrorCode::invalid_argument);
+  };
   connect_driver(kDriverName);
   EXPECT_EQ(write_point(2), std::nullopt);
   execute_statements({"ALTER TYPE point ADD z int"});
   expect_refresh();
-  EXPECT_EQ(write_point(2), ErrorCode::invalid_argument);
+  expect_refusal(2);
   constexpr int32_t kUndefinedSize = -2;
   EXPECT_EQ(write_point(3, kUndefinedSize), std::nullopt);
   execute_statements({"ALTER TYPE point RENAME x TO w"});
   expect_refresh();
-  EXPECT_EQ(write_point(3, kUndefinedSize), ErrorCode::invalid_argument);
+  expect_refusal(3, kUndefinedSize);
   connect_driver(kDriverName);
   expect_refresh();
-  EXPECT_EQ(write_point(3, kUndefinedSize), ErrorCode::invalid_argument);
+  expect_refusal(3, kUndefinedSize);
 }
 
 TEST_F(MarkerRefreshTest, ScyllaDriverLoadsANewFieldAndCannotRepeatTheEarlierEncoding) {
