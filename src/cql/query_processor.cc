@@ -5,6 +5,7 @@
 #include "cql/execution/select_execution.h"
 #include "cql/execution/utility_execution.h"
 #include "cql/execution/write_execution.h"
+#include "cql/outdated_schema.h"
 #include "cql/statement_id.h"
 #include "cql/statement_registry.h"
 #include "cql/statement_summary.h"
@@ -175,6 +176,10 @@ Task<Result<StatementPointer>> QueryProcessor::compile_query(const Session& sess
   compiled_query_count_.increment();
   co_return co_await statements_->compile_text(
       request.text, std::string(request.keyspace.value_or(session.keyspace)));
+}
+
+Task<Result<>> QueryProcessor::fetch_later_schema(uint64_t refused_epoch, Error error) {
+  return cql::fetch_later_schema(services_->cluster, refused_epoch, std::move(error));
 }
 
 std::shared_ptr<void> QueryProcessor::reserve_statement(Bytes id) {

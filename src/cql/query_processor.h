@@ -84,6 +84,8 @@ class QueryProcessor {
   Duration find_timeout(const protocol::ExecuteRequest& request);
   // For a request whose statement is unknown.
   Duration get_default_timeout() const;
+  // See the function of this name in outdated_schema.h.
+  Task<Result<>> fetch_later_schema(uint64_t refused_epoch, Error error);
   // See StatementCache::reserve_statement().
   std::shared_ptr<void> reserve_statement(Bytes id);
   // Prepares the Response::batch_statements again, because after Unprepared the client would repeat

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
+#include "cql/outdated_schema.h"
 #include "cql/statement_id.h"
 #include "cql/statement_summary.h"
 
@@ -99,14 +100,9 @@ Task<Result<StatementPointer>> StatementRegistry::compile_text(
       // The statement may name an object whose creation this node has missed.
       if (error.code == ErrorCode::invalid_argument && uses_schema &&
           !std::exchange(has_caught_up, true)) {
-        if (const Result<> status = co_await services_.cluster.catch_up_with_voters(); !status) {
-          // Drivers try another node after Unavailable, but not after Invalid.
-          error.code = ErrorCode::unavailable;
-          error.message += fmt::format(" (the schema may be outdated: {})", status.error().message);
-          error.replicas.required = 1;
-        } else if (services_.cluster.get_metadata()->get_epoch() != metadata->get_epoch()) {
-          continue;
-        }
+        CO_RETURN_IF_ERROR(
+            co_await fetch_later_schema(services_.cluster, metadata->get_epoch(), error));
+        continue;
       }
       co_return std::unexpected(std::move(error));
     }

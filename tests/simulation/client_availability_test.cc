@@ -173,6 +173,93 @@ TEST_F(ClientAvailabilityTest, NewlyIsolatedNodeReportsNoMissedTableAsInvalid) {
   EXPECT_EQ(get_error_code(send_query(0, "SELECT k FROM ks.absent")), ErrorCode::invalid_argument);
 }
 
+TEST_F(ClientAvailabilityTest, IsolatedNodeReportsNoValueOfAMissedChangeAsInvalid) {
+  const auto healthy_connection = open_connection(0);
+  const auto isolated_connection = open_connection(2);
+  const auto send_request = [&](client::Connection& connection, const auto& request) {
+    ByteBuffer frame;
+    protocol::append_request_frame(frame, 0, request);
+    return get_error_code(
+        simulation.run_task(client, [&] { return connection.call(frame, kNoDeadline); }));
+  };
+  constexpr std::string_view kUpdate = "UPDATE ks.t SET v = ? WHERE k = 1";
+  ASSERT_OK(execute_query(*session, "CREATE TYPE ks.point (x int)"));
+  ASSERT_OK(execute_query(*session, "CREATE TABLE ks.t (k int PRIMARY KEY, v frozen<point>)"));
+  const std::string update_id =
+      simulation.run_task(client, [&] { return session->prepare_statement(std::string(kUpdate)); })
+          .value()
+          .get_metadata()
+          .statement_id;
+  ASSERT_EQ(send_request(*isolated_connection, protocol::PrepareRequest{kUpdate}), std::nullopt);
+  cluster.isolate_node(2);
+  simulation.run_for(10s);
+  for (const std::string_view text :
+       {"ALTER TYPE ks.point ADD y int", "ALTER TABLE ks.t ADD added int",
+        "CREATE KEYSPACE second WITH replication = {'class': 'SimpleStrategy', "
+        "'replication_factor': 3}"}) {
+    ASSERT_EQ(send_request(*healthy_connection, protocol::QueryRequest{text}), std::nullopt);
+  }
+  ASSERT_EQ(send_request(*healthy_connection, protocol::PrepareRequest{kUpdate}), std::nullopt);
+
+  const auto expect_failover = [&](const auto& request, std::string_view description) {
+    EXPECT_EQ(send_request(*healthy_connection, request), std::nullopt) << description;
+    EXPECT_EQ(send_request(*isolated_connection, request), ErrorCode::unavailable) << description;
+  };
+  const std::string two_null_fields(2 * sizeof(int32_t), '\xff');
+  const client::Value point{Bytes(two_null_fields)};
+  for (const protocol::QueryRequest& query : std::vector<protocol::QueryRequest>{
+           {kUpdate, {.values = {point}}},
+           {"SELECT k FROM ks.t WHERE k = 1 AND v = ? ALLOW FILTERING", {.values = {point}}},
+           {R"(INSERT INTO ks.t JSON '{"k": 1, "added": 1}')"},
+           {R"(INSERT INTO ks.t JSON '{"k": 1, "v": {"y": 1}}')"},
+           {R"(UPDATE ks.t SET v = from_json('{"y": 1}') WHERE k = 1)"},
+           {"UPDATE ks.t SET v = from_json(?) WHERE k = 1", {.values = {Bytes(R"({"y": 1})")}}},
+           {"USE second"}}) {
+    expect_failover(query, query.text);
+  }
+  expect_failover(protocol::ExecuteRequest{update_id, {.values = {point}}}, "EXECUTE");
+  protocol::BatchRequest batch;
+  batch.entries.push_back({true, update_id, {point}});
+  expect_failover(batch, "BATCH");
+
+  EXPECT_EQ(send_request(*healthy_connection, protocol::QueryRequest{"USE absent"}),
+            ErrorCode::invalid_argument);
+  // No schema change makes this value valid.
+  EXPECT_EQ(
+      send_request(*isolated_connection, protocol::QueryRequest{kInsert, {.values = {point}}}),
+      ErrorCode::invalid_argument);
+}
+
+TEST_F(ClientAvailabilityTest, NodeFetchesAMissedChangeForAValue) {
+  create_table();
+  const auto send_query = [&](client::Connection& connection, std::string_view text) {
+    ByteBuffer frame;
+    protocol::append_request_frame(frame, 0, protocol::QueryRequest{text});
+    return simulation.run_task(client, [&] { return connection.call(frame, kNoDeadline); });
+  };
+  const auto has_column = [&](size_t node) {
+    const Schema& schema = cluster.get_first_core(node).cluster->get_metadata()->get_schema();
+    return schema.find_table("ks", "t")->find_column("added") != nullptr;
+  };
+  const std::array connections = {open_connection(0), open_connection(1)};
+  for (size_t source = 0; source < 3; ++source) {
+    for (const size_t offset : {1, 2}) {
+      simulation.set_link_delay(cluster.get_machine(source),
+                                cluster.get_machine((source + offset) % 3), 30ms);
+    }
+  }
+  client.spawn_task([&]() -> Task<> {
+    EXPECT_OK(co_await session->execute_query("ALTER TABLE ks.t ADD added int"));
+  });
+  // The leader applies the change before the others learn of its commit.
+  ASSERT_TRUE(
+      simulation.run_until([&] { return has_column(0) || has_column(1) || has_column(2); }, 10s));
+  const size_t lagging_node = has_column(0) ? 1 : 0;
+  ASSERT_FALSE(has_column(lagging_node));
+  EXPECT_OK(
+      send_query(*connections[lagging_node], R"(INSERT INTO ks.t JSON '{"k": 1, "added": 1}')"));
+}
+
 TEST_F(ClientAvailabilityTest, ScanWithALimitSkipsStaticRowsInFewSteps) {
   constexpr int kPartitionCount = 2000;
   ASSERT_OK(execute_query(*session,

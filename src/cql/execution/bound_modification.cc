@@ -1,6 +1,7 @@
 #include "cql/execution/bound_modification.h"
 
 #include "cql/execution/execution_services.h"
+#include "cql/outdated_schema.h"
 #include "cql/value/json.h"
 #include "cql/value/number.h"
 #include "model/partition_writer.h"
@@ -28,7 +29,9 @@ Result<> BoundModification::bind_json_inputs() {
   std::vector<bool> is_assigned(table.columns.size());
   for (const JsonNode& member : document.children) {
     const ColumnSchema* column = table.find_column(parse_json_identifier(member.key));
-    if (column == nullptr) return make_invalid_error("JSON has unknown column {}", member.key);
+    if (column == nullptr) {
+      return mark_schema_dependent(make_invalid_error("JSON has unknown column {}", member.key));
+    }
     const size_t index = column - table.columns.data();
     if (is_assigned[index]) return make_invalid_error("JSON names column {} twice", column->name);
     is_assigned[index] = true;
@@ -38,7 +41,9 @@ Result<> BoundModification::bind_json_inputs() {
     ByteBuffer value;
     if (const Result<> status = convert_from_json(value, column->type, member, context_.work_bytes);
         !status) {
-      return make_invalid_error("column {}: {}", column->name, status.error().message);
+      return mark_schema_dependent(
+          make_invalid_error("column {}: {}", column->name, status.error().message),
+          column->type.contains_kind(TypeKind::user_type));
     }
     RETURN_IF_ERROR(charge_work(context_, value.size() * kWorkPerComputedByte));
     input = context_.arena.store_buffer(std::move(value));

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cql/outdated_schema.h"
 #include "cql/value/value_limits.h"
 #include "cql/value/value_order.h"
 #include "model/cql_value.h"
@@ -50,7 +51,9 @@ Result<> BoundValues::bind_values(std::span<const BindMarker> markers,
     const BindMarker& marker = markers[index];
     const Bytes value = values[index].get_bytes();
     if (const Result<> status = validate_value(marker.type, value); !status) {
-      return make_invalid_error("bind marker {}: {}", marker.name, status.error().message);
+      return mark_schema_dependent(
+          make_invalid_error("bind marker {}: {}", marker.name, status.error().message),
+          marker.type.contains_kind(TypeKind::user_type));
     }
     if (!marker.needs_normalization) continue;
     if (changed_values_.empty()) changed_values_.assign(values.begin(), values.end());

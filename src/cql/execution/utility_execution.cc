@@ -6,6 +6,7 @@
 #include "cql/access/authorization.h"
 #include "cql/access/role_execution.h"
 #include "cql/ddl/ddl.h"
+#include "cql/outdated_schema.h"
 #include "cql/system/describe.h"
 #include "cql/system/schema_rows.h"
 
@@ -20,7 +21,7 @@ Result<> use_keyspace(const ExecutionServices& services, const UseStatement& sta
   const std::string& name = statement.keyspace;
   if (services.system_schema.find_keyspace(name) == nullptr &&
       services.cluster.get_metadata()->get_schema().find_keyspace(name) == nullptr) {
-    return make_invalid_error("Keyspace '{}' does not exist", name);
+    return mark_schema_dependent(make_invalid_error("Keyspace '{}' does not exist", name));
   }
   session.keyspace = name;
   protocol::append_set_keyspace_result(response.body, name);

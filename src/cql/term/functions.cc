@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cql/outdated_schema.h"
 #include "cql/value/json.h"
 #include "cql/value/native_text.h"
 #include "cql/value/number.h"
@@ -232,7 +233,10 @@ Result<Value> decode_json_value(const Term& call, Arguments arguments, Evaluatio
   if (node->kind == JsonNode::Kind::null) return Value();
   ByteBuffer output;
   const Result<> status = convert_from_json(output, call.type, *node, context.work_bytes);
-  if (!status) return make_call_failure("from_json", call, status.error());
+  if (!status) {
+    return mark_schema_dependent(make_call_failure("from_json", call, status.error()),
+                                 call.type.contains_kind(TypeKind::user_type));
+  }
   return store_value(context, std::move(output));
 }
 

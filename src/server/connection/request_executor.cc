@@ -1,6 +1,7 @@
 #include "server/connection/request_executor.h"
 
 #include "cluster/cluster_service.h"
+#include "cql/outdated_schema.h"
 #include "cql/query_processor.h"
 #include "protocol/request.h"
 #include "replication/hot_keys/hot_key_monitor.h"
@@ -337,6 +338,8 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
     } else {
       result = co_await processor.execute_request(session, request, response, arrival);
     }
+    if (!result && cql::is_schema_dependent(result.error())) [[unlikely]]
+      result = co_await retry_with_later_schema(request, arrival, result.error(), epoch, response);
     if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]]
       result = co_await replan_request(request, arrival, result.error(), epoch, response);
   }
@@ -380,12 +383,29 @@ DetachedTask RequestExecutor::await_prepared_request(std::unique_ptr<RequestStat
                                                      Task<Result<>> execution) {
   Result<> result = co_await execution;
   if (is_read(state->response)) --unfinished_read_count_;
+  if (!result && cql::is_schema_dependent(result.error())) [[unlikely]] {
+    state->select.reset();
+    result =
+        co_await retry_with_later_schema(state->execute_request, state->request->socket_arrival,
+                                         result.error(), state->metadata_epoch, state->response);
+  }
   if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]] {
     state->select.reset();
     result = co_await replan_request(state->execute_request, state->request->socket_arrival,
                                      result.error(), state->metadata_epoch, state->response);
   }
   finish_request(std::move(state), result);
+}
+
+template <typename Request>
+Task<Result<>> RequestExecutor::retry_with_later_schema(const Request& request,
+                                                        cql::ArrivalInterval arrival, Error refusal,
+                                                        uint64_t refused_epoch,
+                                                        cql::Response& response) {
+  CO_RETURN_IF_ERROR(
+      co_await services_.processor.fetch_later_schema(refused_epoch, std::move(refusal)));
+  co_return co_await services_.processor.execute_request(handshake_.get_session(), request,
+                                                         response, arrival);
 }
 
 template <typename Request>
