@@ -675,6 +675,34 @@ TEST_F(QuorumRecoveryTest, LaterColumnDoesNotGetTheStatementIdOfALostOne) {
             compute_id(lost_schema, "SELECT kept FROM shapes"));
 }
 
+// A known issue: each column added after a recovery has its nonce, and every word of a statement
+// with a hint for a user type counts as a column name.
+TEST_F(QuorumRecoveryTest, KnownIssueNewColumnChangesTheIdOfAStatementWithAHint) {
+  constexpr std::string_view kPlainText = "SELECT * FROM shapes";
+  constexpr std::string_view kHintedText = "SELECT (frozen<point>) ? FROM shapes";
+  const auto compute_id = [&](std::string_view text) {
+    const Schema& schema = nodes[2].get_metadata().get_schema();
+    const auto plan = cql::compile_statement(text, "types", schema, {}).value();
+    return cql::compute_statement_id(cql::StatementIdKind::stable, plan, text, "types", schema);
+  };
+  const auto make_addition = [](const std::string& name) {
+    return AlterTable{{"types", "shapes"}, {{name, CqlType{TypeKind::bigint}}}};
+  };
+  ASSERT_OK(create_keyspace(0, "types"));
+  ASSERT_OK(cluster.change_schema(nodes[0], make_table("types", "shapes")));
+  ASSERT_OK(cluster.change_schema(
+      nodes[0], CreateType{{"types", "point"}, {{.name = "x", .type = {TypeKind::int32}}}}));
+  lose_schema_change(make_addition("lost"));
+  const std::string plain_id = compute_id(kPlainText);
+  const std::string hinted_id = compute_id(kHintedText);
+  ASSERT_OK(cluster.change_schema(nodes[2], make_addition("other")));
+  ASSERT_EQ(compute_id(kHintedText), hinted_id);
+  ASSERT_OK(cluster.change_schema(nodes[2], make_addition("shapes")));
+  ASSERT_EQ(compute_id(kPlainText), plain_id);
+  const bool is_id_kept = compute_id(kHintedText) == hinted_id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_id_kept), "is_id_kept");
+}
+
 TEST_F(QuorumRecoveryTest, NodeThatHasOnlySeenMoreElectionsRejoins) {
   ASSERT_OK(create_keyspace(0, "first"));
   cluster.simulation.run_for(1s);
