@@ -487,6 +487,19 @@ bool Store::has_unflushed_data(TableId table_id) const {
   return key && key->table_id == table_id;
 }
 
+std::vector<TableId> Store::list_unflushed_tables() const {
+  const MemtableSet::Pin pin(components_.memtables);
+  std::vector<TableId> table_ids;
+  for (auto key = pin.find_next_key({0, kMinToken, {}}); key;
+       key = pin.find_next_key({key->table_id + 1, kMinToken, {}})) {
+    table_ids.push_back(key->table_id);
+    if (key->table_id == std::numeric_limits<TableId>::max()) break;
+  }
+  return table_ids;
+}
+
+Duration Store::get_log_commit_duration() const { return components_.log.get_commit_duration(); }
+
 Task<Result<>> Store::flush_memtables() { return components_.flusher.flush_memtables(); }
 
 Task<> Store::save_cache_keys() {

@@ -105,6 +105,9 @@ class Store {
                                            LostSpanPolicy policy = LostSpanPolicy::fail);
 
   bool has_unflushed_data(TableId table_id) const;
+  std::vector<TableId> list_unflushed_tables() const;
+  // See CommitLog::get_commit_duration().
+  Duration get_log_commit_duration() const;
   // Completes when every write that was durable at the call is in an SSTable.
   Task<Result<>> flush_memtables();
   // Saves the keys that the next start loads into the cache. It may stall the core, so call it

@@ -58,4 +58,18 @@ Task<> FirstWriteTracker::collect_first_write_times(const PurgeState& state, con
   }
 }
 
+Task<> FirstWriteTracker::add_untracked_tables(PurgeState& state) {
+  const auto list_stored_tables = [&] {
+    storage::Store& store = *stores_[get_core_id()];
+    std::vector<TableId> table_ids = store.list_unflushed_tables();
+    for (const auto& [id, version] : store.get_tree().get_tables()) table_ids.push_back(id);
+    return table_ids;
+  };
+  for (const std::vector<TableId>& table_ids : co_await run_on_all_cores(list_stored_tables)) {
+    for (const TableId id : table_ids) {
+      if (!state.has_hold_time(id)) state.lower_first_write_time(id, 0);
+    }
+  }
+}
+
 }  // namespace widecore::convergence

@@ -31,6 +31,9 @@ class FirstWriteTracker {
   Task<> collect_first_write_times(const PurgeState& state, const Schema& schema,
                                    PurgeState& addition);
 
+  // For the state of an earlier release, which tracked no writes: the stored ones may have any age.
+  Task<> add_untracked_tables(PurgeState& state);
+
  private:
   const std::vector<storage::Store*> stores_;
   // Of the existing tables that were created during this run of the process.

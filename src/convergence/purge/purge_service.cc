@@ -13,6 +13,8 @@ namespace widecore::convergence {
 namespace {
 
 constexpr RecordFormat kStateFormat{"WCPURGES", 3};
+// The last version without the times of first writes.
+constexpr uint32_t kUntrackedStateVersion = 2;
 constexpr Duration kCallTimeout = 10s;
 // The time for older read repairs to finish before a fence would refuse them. Safety does not
 // depend on it.
@@ -132,6 +134,17 @@ void visit_local_ranges(const cluster::ClusterMetadata& metadata, Visitor visit_
   }
 }
 
+Task<Result<PurgeState>> load_state_file(std::string path, FirstWriteTracker& first_writes) {
+  CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
+  Result<PurgeState> state =
+      unseal_record<PurgeState>({kStateFormat.magic, kUntrackedStateVersion}, contents, path);
+  if (!state) co_return unseal_record<PurgeState>(kStateFormat, contents, path);
+  co_await first_writes.add_untracked_tables(*state);
+  // A full disk must not prevent the start. The next raise saves the times too.
+  std::ignore = co_await save_record_file(kStateFormat, path, *state);
+  co_return state;
+}
+
 }  // namespace
 
 PurgeService::PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, PurgeOptions options)
@@ -146,8 +159,7 @@ PurgeService::PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, P
       first_writes_(list_stores(cores_)) {}
 
 Task<Result<>> PurgeService::load_state() {
-  Result<PurgeState> state =
-      co_await load_record_file<PurgeState>(kStateFormat, options_.state_path);
+  Result<PurgeState> state = co_await load_state_file(options_.state_path, first_writes_);
   if (!state && state.error().code == ErrorCode::not_found) state = PurgeState();
   if (!state) {
     if (state.error().code != ErrorCode::corruption) co_return std::unexpected(state.error());

@@ -249,6 +249,7 @@ Result<> CommitLog::start_batch(size_t record_size) {
 }
 
 Task<const QueuedBatch*> CommitLog::commit_batch() {
+  commit_start_time_ = get_monotonic_time();
   QueuedBatch& batch = queue_.front();
   if (segments_.empty() || segments_.back().is_marked_for_erasure ||
       append_offset_ + get_padded_size(batch.size) > segments_.back().size_bytes) {
@@ -273,6 +274,7 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   append_offset_ += padded_size;
   segment.payload_bytes += batch.size - kLogBatchHeaderSize;
   durable_sequence_ = batch.get_records().get_end_sequence() - 1;
+  commit_start_time_.reset();
   co_return &batch;
 }
 

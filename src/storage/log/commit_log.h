@@ -115,6 +115,10 @@ class CommitLog {
   uint64_t get_bytes_from(LogSequence sequence) const;
   uint64_t get_disk_bytes() const;
   uint64_t get_sync_count() const { return sync_latency_.get_count(); }
+  // How long the present call of commit_batch() has lasted, or 0.
+  Duration get_commit_duration() const {
+    return commit_start_time_ ? get_monotonic_time() - *commit_start_time_ : Duration();
+  }
   // Whether appends are refused because no segment can be created or written.
   bool has_spare_error() const { return spare_error_.has_value(); }
 
@@ -170,6 +174,7 @@ class CommitLog {
   std::vector<QueuedBatch> unused_batches_;
   AlignedBuffer sector_buffer_{batch_capacity_};  // For the write in flight.
   Event has_records_;
+  std::optional<MonotonicTime> commit_start_time_;
   ConditionVariable queue_progress_;
 
   // In order of sequence. The last one is appended to.

@@ -393,6 +393,40 @@ TEST_F(PurgeBetweenSnapshotsTest, FirstRestoreIntoAnotherTableReturnsNoPurgedRow
   EXPECT_THAT(select_rows(kSelectAll), testing::SizeIs(1));
 }
 
+TEST_F(PurgeBetweenSnapshotsTest, DeletionBeforeTheUpgradeReturnsNoPurgedRow) {
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY) WITH gc_grace_seconds = 90",
+                   "CREATE TABLE ks.flushed (k int PRIMARY KEY) WITH gc_grace_seconds = 90",
+                   "CREATE TABLE ks.unwritten (k int PRIMARY KEY) WITH gc_grace_seconds = 90",
+                   "INSERT INTO ks.t (k) VALUES (1)"});
+  run_on_all_nodes("snapshot", {{"name", "backup"}, {"table", "ks.t"}});
+  execute_queries({"TRUNCATE ks.t", "DELETE FROM ks.flushed WHERE k = 1"});
+  simulation_.run_for(5s);
+  run_on_all_nodes("flush");
+  execute_queries({"DELETE FROM ks.t WHERE k = 1"});
+  simulation_.run_for(60s);
+  // Format version 2 has no times of first writes.
+  for (const size_t index : {0, 1, 2}) {
+    const convergence::PurgeState state = cluster_.get_first_core(index).purge_gate->get_state();
+    convergence::PurgeState old_state;
+    old_state.raise_min_write_time(state.get_min_write_time());
+    std::get<1>(old_state.get_fields()) = std::get<1>(state.get_fields());  // The ranges.
+    cluster_.get_machine(index).cut_power();
+    SimulatedDisk& disk = cluster_.get_machine(index).get_disk();
+    ASSERT_TRUE(disk.read_file("/data/purge_state"));
+    disk.write_file("/data/purge_state", seal_record({"WCPURGES", 2}, old_state));
+  }
+  cluster_.start_all_nodes();
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  simulation_.run_for(60s);
+  run_on_all_nodes("compact");
+  for (const char* table : {"t", "flushed"}) {
+    EXPECT_THAT(get_command_error(0, "restore", {{"name", "backup"}, {"into", table}}),
+                HasSubstr("--allow-purged-deletions"));
+    EXPECT_THAT(select_rows(fmt::format("SELECT JSON * FROM ks.{}", table)), IsEmpty());
+  }
+  EXPECT_OK(run_command(0, "restore", {{"name", "backup"}, {"into", "unwritten"}}));
+}
+
 TEST_F(PurgeBetweenSnapshotsTest, OldSnapshotIsRestoredIntoATableWithOnlyRecentWrites) {
   execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 60",
                    "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
