@@ -17,6 +17,7 @@ from harness.cluster import (
     LocalCluster,
     Node,
     create_keyspace,
+    run_widecore,
     wait_until,
 )
 from harness.known_issues import assert_promise, expect_failure
@@ -217,6 +218,29 @@ def test_first_release_refuses_a_drop_in_a_mixed_cluster(tmp_path: Path) -> None
         with pytest.raises(InvalidRequest, match="refused until all nodes have been upgraded"):
             cluster.open_session(upgraded_node).execute("DROP TABLE ks.records")
         assert_promise(is_refused(old_session, "DROP TABLE records"), "the DROP was executed")
+
+
+def test_erasure_reports_a_dropped_column_in_a_snapshot_of_the_first_release(
+    tmp_path: Path,
+) -> None:
+    options = ClusterOptions(node_count=1, cores_per_node=1)
+    with run_release_cluster("0.1.0", tmp_path, options) as cluster:
+        [node] = cluster.nodes
+        session = cluster.open_session()
+        create_keyspace(session, "ks", replication_factor=1)
+        session.execute("CREATE TABLE users (id int PRIMARY KEY, value text)")
+        session.execute("INSERT INTO users (id, value) VALUES (0, 'secret')")
+        session.execute("ALTER TABLE users DROP value")
+        session.execute("DROP TABLE users")
+        snapshots = node.data_directory / "snapshots"
+        wait_until(lambda: any(snapshots.glob("*/manifest")), "the snapshot is complete")
+        [data_file] = snapshots.glob("*/core0.data")
+        assert b"secret" in data_file.read_bytes()
+        upgrade_node(cluster, node)
+        result = run_widecore("admin", "--host", node.address, "erase-deleted-data", check=False)
+        assert result.returncode != 0 and "values of dropped columns" in result.stderr
+        node.run_admin_command("delete-snapshot", f"--name={data_file.parent.name}")
+        node.run_admin_command("erase-deleted-data")
 
 
 def test_column_dropped_before_the_upgrade_needs_all_replicas_to_be_added(tmp_path: Path) -> None:

@@ -111,6 +111,26 @@ def test_erasure_covers_the_snapshot_of_a_later_truncate(
     assert find_files_with_secret(cluster) == []
 
 
+def test_erasure_covers_a_snapshot_with_a_dot_in_its_name(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1))
+    [node] = cluster.nodes
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute("CREATE TABLE users (id int PRIMARY KEY, value blob) WITH compression = {}")
+    session.execute(f"INSERT INTO users (id, value) VALUES (0, 0x{SECRET.hex()})")
+    node.run_admin_command("flush")
+    session.execute("DELETE FROM users WHERE id = 0")
+    session.execute("TRUNCATE users")
+    [name] = node.wait_for_snapshots(1)
+    snapshots = node.data_directory / "snapshots"
+    (snapshots / name).rename(snapshots / "users.keep")
+    node.run_admin_command("erase-deleted-data")
+    assert find_files_with_secret(cluster) == []
+    assert list(node.wait_for_snapshots(1)) == ["users.keep"]
+
+
 def test_snapshot_on_another_filesystem_has_no_dropped_column(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:

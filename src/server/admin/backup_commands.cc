@@ -44,7 +44,7 @@ Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
     if (!files) continue;
     uint64_t byte_count = 0;
     for (const DirectoryEntry& file : *files) byte_count += file.size_bytes;
-    const Result<Snapshot> snapshot = co_await load_snapshot(data_directory, entry.name);
+    const Result<Snapshot> snapshot = co_await load_snapshot_directory(directory);
     const bool is_complete = snapshot && co_await check_required_files(*snapshot);
     snapshots[entry.name] = {{"state", is_complete ? "complete" : "incomplete"},
                              {"byte_count", byte_count}};

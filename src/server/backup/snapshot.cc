@@ -273,13 +273,8 @@ Task<Result<>> copy_table_rows(Node& node, Snapshot& snapshot, TableId table_id)
   co_return co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::ignore, progress);
 }
 
-struct MergedArchive {
-  uint64_t file_size = 0;
-  bool is_intact = true;
-};
-
-// Writes the data file that has the index of the archive.
-Task<Result<MergedArchive>> merge_archive(const Snapshot& snapshot, size_t archive_index) {
+// Writes the data file that has the index of the archive, and returns its size.
+Task<Result<uint64_t>> merge_archive(const Snapshot& snapshot, size_t archive_index) {
   const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
   const storage::ManifestTable& archive = snapshot.manifest.archives[archive_index];
   CO_ASSIGN_OR_RETURN(auto file,
@@ -304,9 +299,15 @@ Task<Result<MergedArchive>> merge_archive(const Snapshot& snapshot, size_t archi
   CO_ASSIGN_OR_RETURN(const bool is_intact,
                       co_await storage::read_table_archive(
                           archive, snapshot.get_archive_prefix(archive_index), add_partition));
+  // The read error may be transient, and the SSTables may be the only copy of the skipped rows.
+  if (!is_intact) {
+    co_return make_error(ErrorCode::corruption,
+                         "an SSTable is unreadable or corrupt; repeat the command, or discard the "
+                         "snapshot with the admin command delete-snapshot");
+  }
   if (record_bytes != 0) CO_RETURN_IF_ERROR(co_await file.append_record(std::move(record)));
   CO_RETURN_IF_ERROR(co_await file.sync_data());
-  co_return MergedArchive{file.get_offset(), is_intact};
+  co_return file.get_offset();
 }
 
 Task<Result<>> remove_files_by_suffix(std::string directory, std::string_view suffix) {
@@ -330,10 +331,10 @@ Task<Result<>> replace_archives(Snapshot snapshot) {
     sstable_bytes += storage::get_archive_bytes(archive);
   }
   CO_RETURN_IF_ERROR(co_await check_space_for_copy(snapshot.directory, sstable_bytes));
-  std::vector<MergedArchive> outputs(manifest.archives.size());
+  std::vector<uint64_t> sizes(manifest.archives.size());
   for (const Result<>& result : co_await run_on_all_cores([&]() -> Task<Result<>> {
-         for (size_t index = get_core_id(); index < outputs.size(); index += get_core_count()) {
-           CO_ASSIGN_OR_RETURN(outputs[index], co_await merge_archive(snapshot, index));
+         for (size_t index = get_core_id(); index < sizes.size(); index += get_core_count()) {
+           CO_ASSIGN_OR_RETURN(sizes[index], co_await merge_archive(snapshot, index));
          }
          co_return Result<>();
        })) {
@@ -341,36 +342,52 @@ Task<Result<>> replace_archives(Snapshot snapshot) {
     std::ignore = co_await remove_files_by_suffix(snapshot.directory, ".data");
     co_return result;
   }
-  for (const MergedArchive& output : outputs) {
-    manifest.data_file_sizes.push_back(output.file_size);
-    if (manifest.origin) manifest.origin->is_intact &= output.is_intact;
-  }
+  manifest.data_file_sizes = std::move(sizes);
   manifest.archives.clear();
   CO_RETURN_IF_ERROR(co_await sync_directory(snapshot.directory));
   co_return co_await write_snapshot_manifest(snapshot);
 }
 
-// Fails if a directory that could not be loaded as a snapshot has SSTables.
-Task<Result<>> check_unreadable_snapshots(const std::string& data_directory) {
-  const std::string root = get_snapshots_directory(data_directory);
-  const auto entries = co_await list_directory(root);
-  if (!entries && entries.error().code == ErrorCode::not_found) co_return Result<>();
-  CO_RETURN_IF_ERROR(entries);
-  const auto is_sstable = [](const DirectoryEntry& file) { return file.name.ends_with(".sst"); };
-  for (const DirectoryEntry& entry : *entries) {
-    // Other names, such as lost+found, are not those of snapshots.
-    const Result<std::string> directory = get_snapshot_directory(data_directory, entry.name);
-    if (!entry.is_directory || !directory) continue;
-    CO_ASSIGN_OR_RETURN(const auto files, co_await list_directory(*directory));
-    if (std::ranges::none_of(files, is_sstable)) continue;
-    const Result<Snapshot> snapshot = co_await load_snapshot(data_directory, entry.name);
-    if (snapshot) continue;
-    co_return make_error(snapshot.error().code,
-                         "snapshot {} may still hold deleted values: {}; the admin command "
-                         "delete-snapshot removes it",
-                         *directory, snapshot.error().message);
+// Earlier releases wrote dropped columns into the data files of automatic snapshots. These cannot
+// be replaced atomically with the manifest, which has their sizes.
+Task<Result<>> check_no_dropped_columns(const Snapshot& snapshot) {
+  const SnapshotManifest& manifest = snapshot.manifest;
+  const TableList tables = list_tables(manifest.schema);
+  if (tables.size() != 1 || (manifest.origin && !manifest.origin->is_automatic())) {
+    co_return Result<>();
+  }
+  const CleanupRule rule{.dropped_columns = convergence::list_dropped_columns(*tables[0])};
+  for (size_t index = 0; rule.dropped_columns && index < manifest.data_file_sizes.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(auto file, co_await SnapshotFile<SnapshotRecord>::open(snapshot, index));
+    while (!file.is_at_end()) {
+      CO_ASSIGN_OR_RETURN(const SnapshotRecord record, co_await file.read_next_record());
+      for (const convergence::ChunkPartition& partition : record.partitions) {
+        CO_RETURN_IF_ERROR(validate_partition(partition.data));
+        if (!needs_cleanup(parse_partition(partition.data), rule)) continue;
+        co_return make_error(ErrorCode::conflict,
+                             "an earlier release wrote it with values of dropped columns; the "
+                             "admin command delete-snapshot removes it");
+      }
+    }
   }
   co_return Result<>();
+}
+
+// Fails if `directory` has SSTables, but cannot be loaded as a snapshot.
+Task<Result<>> merge_snapshot_directory(std::string directory, bool has_sstables) {
+  const Result<Snapshot> snapshot = co_await load_snapshot_directory(directory);
+  if (!snapshot && !has_sstables) co_return Result<>();
+  if (!snapshot) {
+    co_return make_error(snapshot.error().code, "{}; the admin command delete-snapshot removes it",
+                         snapshot.error().message);
+  }
+  if (snapshot->manifest.archives.empty()) {
+    CO_RETURN_IF_ERROR(co_await check_no_dropped_columns(*snapshot));
+  } else {
+    CO_RETURN_IF_ERROR(co_await replace_archives(*snapshot));
+  }
+  // An earlier call may have ended just before this step.
+  co_return co_await remove_files_by_suffix(directory, ".sst");
 }
 
 // A snapshot by command may have any name, but does not start in the last microsecond of a second.
@@ -538,18 +555,26 @@ Task<Result<>> merge_linked_snapshots(Node& node) {
     co_await sleep_for(kPendingSnapshotPollInterval);
   }
   const Semaphore::Permit permit = co_await node.get_snapshot_mutex().acquire();
-  CO_ASSIGN_OR_RETURN(const std::vector<Snapshot> snapshots,
-                      co_await load_all_snapshots(node.get_configuration().data_directory));
-  for (const Snapshot& snapshot : snapshots) {
-    Result<> result;
-    if (!snapshot.manifest.archives.empty()) result = co_await replace_archives(snapshot);
-    // An earlier call may have ended just before this step.
-    if (result) result = co_await remove_files_by_suffix(snapshot.directory, ".sst");
+  const std::string root = get_snapshots_directory(node.get_configuration().data_directory);
+  const auto entries = co_await list_directory(root);
+  if (!entries && entries.error().code == ErrorCode::not_found) co_return Result<>();
+  CO_RETURN_IF_ERROR(entries);
+  const auto is_sstable = [](const DirectoryEntry& file) { return file.name.ends_with(".sst"); };
+  for (const DirectoryEntry& entry : *entries) {
+    const std::string directory = root + "/" + entry.name;
+    const auto files = co_await list_directory(directory);
+    // A directory of the filesystem, such as lost+found, may be inaccessible.
+    if (!files && (!entry.is_directory || entry.name == "lost+found" || entry.name[0] == '.')) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(files);
+    const Result<> result =
+        co_await merge_snapshot_directory(directory, std::ranges::any_of(*files, is_sstable));
     if (result) continue;
     co_return make_error(result.error().code, "snapshot {} may still hold deleted values: {}",
-                         snapshot.directory, result.error().message);
+                         directory, result.error().message);
   }
-  co_return co_await check_unreadable_snapshots(node.get_configuration().data_directory);
+  co_return Result<>();
 }
 
 }  // namespace widecore::server

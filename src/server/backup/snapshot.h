@@ -47,8 +47,9 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
 
 // Linked SSTables also hold what was deleted before their snapshot. This replaces them by data
 // files with the merged rows, in each snapshot. A crash loses no snapshot.
-// Errors: disk_full: a copy would leave little space. not_ready: a snapshot stays pending. Those of
-// storage.
+// Errors: disk_full: a copy would leave little space. not_ready: a snapshot stays pending.
+//         corruption: a snapshot is unreadable, and is left as it is. conflict: the data files of
+//         an automatic snapshot have dropped columns. Those of storage.
 Task<Result<>> merge_linked_snapshots(Node& node);
 
 }  // namespace widecore::server

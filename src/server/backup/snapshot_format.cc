@@ -53,8 +53,12 @@ Task<Result<>> write_snapshot_manifest(const Snapshot& snapshot) {
 }
 
 Task<Result<Snapshot>> load_snapshot(std::string data_directory, std::string name) {
-  Snapshot snapshot;
-  CO_ASSIGN_OR_RETURN(snapshot.directory, get_snapshot_directory(data_directory, name));
+  CO_ASSIGN_OR_RETURN(std::string directory, get_snapshot_directory(data_directory, name));
+  co_return co_await load_snapshot_directory(std::move(directory));
+}
+
+Task<Result<Snapshot>> load_snapshot_directory(std::string directory) {
+  Snapshot snapshot{std::move(directory)};
   const std::string path = get_manifest_path(snapshot.directory);
   const Result<ByteBuffer> contents = co_await read_whole_file(path);
   if (!contents && contents.error().code == ErrorCode::not_found) {

@@ -71,6 +71,8 @@ Task<Result<bool>> check_snapshot_is_complete(const std::string& directory);
 Task<Result<>> write_snapshot_manifest(const Snapshot& snapshot);
 // Errors: invalid_argument, not_found: it is absent or incomplete. Those of the manifest's file.
 Task<Result<Snapshot>> load_snapshot(std::string data_directory, std::string name);
+// Like load_snapshot(), for a directory with any name.
+Task<Result<Snapshot>> load_snapshot_directory(std::string directory);
 // Fails unless each data file and SSTable has the size that the manifest lists.
 Task<Result<>> check_data_files(const Snapshot& snapshot);
 // Omits the snapshots that cannot be loaded.
