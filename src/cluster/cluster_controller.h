@@ -32,6 +32,7 @@ class ClusterController {
   Task<Result<>> check_removal(const RemoveNodes& removal);
   Task<Result<>> recover_metadata_quorum(std::set<NodeId> lost_nodes);
   std::vector<std::string> list_problems() const;
+  bool has_failing_save() const { return storage_.has_failing_save(); }
 
   Epoch get_saved_epoch() const { return member_->replica.get_saved_epoch(); }
   LogClient& get_log_client() { return member_->log_client; }

@@ -127,6 +127,8 @@ std::vector<std::string> ClusterService::list_problems() const {
   return owned_controller_->list_problems();
 }
 
+bool ClusterService::has_failing_save() const { return owned_controller_->has_failing_save(); }
+
 Task<Result<>> ClusterService::check_removal(RemoveNodes removal) {
   co_return co_await run_on_controller_core([&] { return controller_->check_removal(removal); });
 }

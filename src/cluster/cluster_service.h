@@ -132,6 +132,8 @@ class ClusterService {
   StartProgress& get_start_progress();
   // What keeps this node from the metadata log. Each text follows the node's name. Core 0.
   std::vector<std::string> list_problems() const;
+  // See NodeStorage::has_failing_save(). Core 0.
+  bool has_failing_save() const;
   // Succeeds if a majority of the voters answers, and none has a log that would refuse `removal`.
   // It needs no leader. Errors: unavailable, and those of apply_topology_change().
   Task<Result<>> check_removal(RemoveNodes removal);

@@ -14,6 +14,8 @@ constexpr std::string_view kIdentityFile = "identity";
 constexpr std::string_view kRaftFile = "raft";
 constexpr std::string_view kMetadataFile = "metadata";
 constexpr std::string_view kRemovalsFile = "removals";
+// Longer than the delay between the retries of a save.
+constexpr Duration kSaveTimeout = 5s;
 
 // Returns nothing if the file does not exist or is damaged.
 template <typename T>
@@ -24,11 +26,6 @@ Task<Result<std::optional<T>>> read_value(std::string path) {
   if (value.error().code != ErrorCode::corruption) co_return std::unexpected(value.error());
   log_warning("replacing a damaged file: {}", value.error().message);
   co_return std::optional<T>();
-}
-
-Task<Result<>> save_value(std::string path, ByteBuffer serialized_value) {
-  const ByteBuffer contents = seal_serialized_value(kFormat, std::exchange(serialized_value, {}));
-  co_return co_await replace_reserved_file(std::move(path), contents);
 }
 
 }  // namespace
@@ -69,17 +66,36 @@ Task<Result<>> NodeStorage::save_identity(const NodeIdentity& identity) {
 }
 
 Task<Result<>> NodeStorage::save_raft_record(const RaftRecord& record) {
-  return save_value(get_path(kRaftFile), serialize(record));
+  return save_value(kRaftFile, serialize(record));
 }
 
 Task<Result<>> NodeStorage::save_metadata(MetadataState state) {
   state.file_owner = local_node_id_;
   ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state);
-  co_return co_await save_value(get_path(kMetadataFile), std::move(serialized));
+  co_return co_await save_value(kMetadataFile, std::move(serialized));
 }
 
 Task<Result<>> NodeStorage::save_removals(const PendingRemovals& removals) {
-  return save_value(get_path(kRemovalsFile), serialize(removals));
+  return save_value(kRemovalsFile, serialize(removals));
+}
+
+bool NodeStorage::has_failing_save() const {
+  const MonotonicTime now = get_monotonic_time();
+  return std::ranges::any_of(saves_by_file_name_, [&](const auto& entry) {
+    const auto& [start_time, failure_time] = entry.second;
+    return (start_time && now - *start_time > kSaveTimeout) ||
+           (failure_time && now - *failure_time < kSaveTimeout);
+  });
+}
+
+Task<Result<>> NodeStorage::save_value(std::string_view file_name, ByteBuffer serialized_value) {
+  const ByteBuffer contents = seal_serialized_value(kFormat, std::exchange(serialized_value, {}));
+  SaveStatus& status = saves_by_file_name_[file_name];
+  status.start_time = get_monotonic_time();
+  Result<> result = co_await replace_reserved_file(get_path(file_name), contents);
+  status = {};
+  if (!result) status.failure_time = get_monotonic_time();
+  co_return result;
 }
 
 std::string NodeStorage::get_path(std::string_view file_name) const {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cluster/pending_removals.h"
+#include "runtime/clock.h"
 #include "runtime/task.h"
 
 namespace widecore::cluster {
@@ -60,12 +61,22 @@ class NodeStorage {
   // Saves the local node id too.
   Task<Result<>> save_metadata(MetadataState state);
   Task<Result<>> save_removals(const PendingRemovals& removals);
+  // Whether the last save of the Raft record, the metadata or the removals has failed within a few
+  // seconds, or has been running for that long.
+  bool has_failing_save() const;
 
  private:
+  struct SaveStatus {
+    std::optional<MonotonicTime> start_time;    // Of the running save.
+    std::optional<MonotonicTime> failure_time;  // Of the last finished one.
+  };
+
+  Task<Result<>> save_value(std::string_view file_name, ByteBuffer serialized_value);
   std::string get_path(std::string_view file_name) const;
 
   std::string directory_;
   std::optional<NodeId> local_node_id_;
+  std::map<std::string_view, SaveStatus> saves_by_file_name_;
 };
 
 }  // namespace widecore::cluster

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
@@ -22,6 +23,10 @@ namespace {
 using cluster::ClusterMetadata;
 
 constexpr Duration kQueryTimeout = 500ms;
+constexpr Duration kPingTimeout = 1s;
+// For one write of the commit log, without its time in the queue, so load alone does not reach it.
+constexpr Duration kLogStallTimeout = 5s;
+constexpr std::string_view kMetadataSubject = "schema and membership changes";
 // The timestamps of writes come from the clocks of clients and nodes, and the highest one wins.
 constexpr Duration kMaxClockSkew = 1s;
 constexpr uint64_t kMinFreeDiskPercent = 10;
@@ -31,13 +36,18 @@ struct NodeHealth {
   std::vector<std::string> problems;
   std::string version = WIDECORE_VERSION;
   int64_t wall_microseconds = 0;
-  WIDECORE_FIELDS(is_complete_replica, problems, version, wall_microseconds)
+  bool can_save_metadata = true;
+  std::set<NodeId> unreachable_ids;  // Of HealthQuery::pinged_ids.
+  WIDECORE_FIELDS(is_complete_replica, problems, version, wall_microseconds, can_save_metadata,
+                  unreachable_ids)
 };
 
 struct HealthQuery {
   static constexpr rpc::Verb kVerb{240, rpc::Lane::control, SchedulingClass::system};
   using Response = NodeHealth;
-  WIDECORE_FIELDS()
+  // If present, the response has only `unreachable_ids`. Earlier releases ignore it.
+  std::optional<std::set<NodeId>> pinged_ids;
+  WIDECORE_FIELDS(pinged_ids)
 };
 
 // All nodes may gain ranges at once, and serve their present ones meanwhile.
@@ -79,6 +89,12 @@ Task<std::optional<std::string>> find_storage_problem(Node& node) {
   }
   if (std::ranges::any_of(stores, &storage::StoreStatistics::has_flush_error)) {
     co_return "cannot flush, and refuses writes once its memtables are full";
+  }
+  const std::vector<Duration> commit_durations = co_await run_on_all_cores(
+      [&] { return node.get_services().store->get_log_commit_duration(); });
+  if (const Duration duration = std::ranges::max(commit_durations); duration > kLogStallTimeout) {
+    co_return fmt::format("has waited {:.0f} s for a write to its commit log",
+                          to_seconds(duration));
   }
   co_return std::nullopt;
 }
@@ -149,6 +165,8 @@ Task<NodeHealth> assess_local_health(Node& node) {
         "correct the clock, or if it is right, run confirm-clock",
         int64_t{get_wall_seconds()} - clock.get_seconds()));
   }
+  health.can_save_metadata = !cluster.has_failing_save();
+  if (!health.can_save_metadata) health.problems.emplace_back("cannot save the cluster metadata");
   std::ranges::move(cluster.list_problems(), std::back_inserter(health.problems));
   health.wall_microseconds = get_wall_microseconds();
   co_return health;
@@ -177,6 +195,26 @@ Task<NodeHealth> query_health(Node& node, const ClusterMetadata& metadata, NodeI
                         1e6));
   }
   co_return std::move(*health);
+}
+
+// Returns the nodes of `ids` that are down for the local node, or do not answer it.
+Task<std::set<NodeId>> ping_nodes(CoreServices& services, std::set<NodeId> ids) {
+  const std::shared_ptr<const ClusterMetadata> metadata = services.cluster->get_metadata();
+  const auto ping_node = [&](NodeId id) -> Task<bool> {
+    if (!services.cluster->is_node_up(id)) co_return false;
+    const HealthQuery query{std::set<NodeId>()};
+    const Result<NodeHealth> response = co_await services.rpc->call(
+        metadata->get_node(id).get_endpoint(), query, get_monotonic_time() + kPingTimeout);
+    co_return response.has_value();
+  };
+  std::erase_if(ids, [&](NodeId id) { return id >= metadata->get_nodes().size(); });
+  std::vector<Task<bool>> pings;
+  std::ranges::transform(ids, std::back_inserter(pings), std::cref(ping_node));
+  auto id = ids.begin();
+  for (const bool has_answered : co_await when_all(std::move(pings))) {
+    id = has_answered ? ids.erase(id) : std::next(id);
+  }
+  co_return ids;
 }
 
 struct QuorumGroup {
@@ -214,7 +252,7 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
     }
   };
   const std::vector<NodeId> voters = (co_await cluster.get_consensus_status()).voters;
-  add_group("schema and membership changes", {voters, voters.size()});
+  add_group(std::string(kMetadataSubject), {voters, voters.size()});
   for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
     const std::shared_ptr<const ReplicaMap> replica_map = metadata.find_replica_map(name);
     for (const size_t range : replica_map->list_node_ranges(metadata.get_local_node_id())) {
@@ -224,6 +262,41 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
     co_await yield_if_needed();
   }
   co_return groups;
+}
+
+// Returns, for each node of `ids`, the others that share a group with it and that it does not
+// reach.
+Task<std::map<NodeId, std::set<NodeId>>> find_broken_links(Node& node,
+                                                           const ClusterMetadata& metadata,
+                                                           const QuorumGroups& groups,
+                                                           const std::set<NodeId>& ids) {
+  std::map<NodeId, std::set<NodeId>> links;
+  for (const auto& [subject, subject_groups] : groups) {
+    for (const QuorumGroup& group : subject_groups) {
+      for (const NodeId source : group.members) {
+        for (const NodeId target : group.members) {
+          if (source != target && ids.contains(source) && ids.contains(target)) {
+            links[source].insert(target);
+          }
+        }
+      }
+    }
+    co_await yield_if_needed();
+  }
+  const MonotonicTime deadline = get_monotonic_time() + kPingTimeout + kQueryTimeout;
+  std::vector<Task<Result<NodeHealth>>> queries;
+  queries.reserve(links.size());
+  for (const auto& [source, targets] : links) {
+    queries.push_back(node.get_services().rpc->call(metadata.get_node(source).get_endpoint(),
+                                                    HealthQuery{targets}, deadline));
+  }
+  auto link = links.begin();
+  for (Result<NodeHealth>& response : co_await when_all(std::move(queries))) {
+    if (response) link->second = std::move(response->unreachable_ids);
+    std::erase_if(link->second, [&](NodeId id) { return !ids.contains(id); });
+    ++link;
+  }
+  co_return links;
 }
 
 }  // namespace
@@ -241,8 +314,11 @@ Task<std::optional<std::string>> find_unreadiness_reason(Node& node) {
 
 void register_health_handler(Node& node) {
   node.get_services().rpc->register_call_handler<HealthQuery>(
-      [&node](rpc::Endpoint, HealthQuery) -> Task<Result<NodeHealth>> {
-        co_return co_await assess_local_health(node);
+      [&node](rpc::Endpoint, HealthQuery query) -> Task<Result<NodeHealth>> {
+        if (!query.pinged_ids) co_return co_await assess_local_health(node);
+        NodeHealth health;
+        health.unreachable_ids = co_await ping_nodes(node.get_services(), *query.pinged_ids);
+        co_return health;
       });
 }
 
@@ -264,20 +340,41 @@ Task<HealthReport> assess_health(Node& node) {
 
   HealthReport report;
   std::set<NodeId> remaining_ids;
+  std::set<NodeId> failing_voter_ids;
   auto id = ids.begin();
   for (const NodeHealth& health : co_await when_all(std::move(queries))) {
     if (health.is_complete_replica && *id != metadata->get_local_node_id())
       remaining_ids.insert(*id);
+    if (!health.can_save_metadata) failing_voter_ids.insert(*id);
     const std::string address = format_ip_address(metadata->get_node(*id++).address.ip);
     for (const std::string& problem : health.problems)
       report.problems.push_back(fmt::format("{} {}", address, problem));
   }
-  const auto loses_majority = [&](const QuorumGroup& group) {
-    const size_t count = std::ranges::count_if(
-        group.members, [&](NodeId each) { return remaining_ids.contains(each); });
-    return count < group.get_required_count();
-  };
+  auto broken_links = co_await find_broken_links(node, *metadata, groups, remaining_ids);
+  for (const auto& [source, targets] : broken_links) {
+    for (const NodeId target : targets) {
+      report.problems.push_back(fmt::format(
+          "{} does not reach {}", format_ip_address(metadata->get_node(source).address.ip),
+          format_ip_address(metadata->get_node(target).address.ip)));
+    }
+  }
   for (const auto& [subject, subject_groups] : groups) {
+    const bool needs_votes = subject == kMetadataSubject;
+    const auto loses_majority = [&](const QuorumGroup& group) {
+      std::vector<NodeId> members = group.members;
+      std::erase_if(members, [&](NodeId member) {
+        return !remaining_ids.contains(member) ||
+               (needs_votes && failing_voter_ids.contains(member));
+      });
+      const auto has_majority = [&](const auto& predicate) {
+        return std::cmp_greater_equal(std::ranges::count_if(members, predicate),
+                                      group.get_required_count());
+      };
+      // A member counts only if it reaches a majority.
+      return !has_majority([&](NodeId source) {
+        return has_majority([&](NodeId target) { return !broken_links[source].contains(target); });
+      });
+    };
     if (std::ranges::none_of(subject_groups, loses_majority)) continue;
     report.stop_hazards.push_back(subject);
     report.has_avoidable_hazard |= std::ranges::any_of(subject_groups, [&](const auto& group) {

@@ -45,6 +45,67 @@ TEST_F(StorageCommandTest, NoStopIsSafeBesideAReplicaWhoseFlushFails) {
   EXPECT_THAT(get_command_error(1, "check-safe-to-stop"), testing::HasSubstr("keyspace ks"));
 }
 
+TEST_F(StorageCommandTest, NoStopIsSafeBesideAReplicaWhoseLogStalls) {
+  create_table(1);
+  disk_.get_options().min_latency = disk_.get_options().max_latency = 300ms;
+  for (int write_count = 0; write_count < 20; ++write_count) {
+    ASSERT_OK(send_query("DELETE FROM ks.t WHERE k = 0"));
+    ASSERT_OK(run_command(1, "check-safe-to-stop"));
+  }
+  disk_.get_options().min_latency = disk_.get_options().max_latency = 30s;
+  ASSERT_FALSE(send_query("DELETE FROM ks.t WHERE k = 0"));
+  // Only the requests in flight stay slow, so the node still answers a health query.
+  disk_.get_options().min_latency = disk_.get_options().max_latency = 100us;
+  simulation_.run_for(10s);
+  EXPECT_THAT(get_command_error(1, "check-safe-to-stop"), testing::HasSubstr("keyspace ks"));
+  EXPECT_THAT(run_command(1, "status").value().dump(), testing::HasSubstr("its commit log"));
+  simulation_.run_for(1min);
+  EXPECT_OK(run_command(1, "check-safe-to-stop"));
+}
+
+TEST_F(StorageCommandTest, NoStopIsSafeBesideAVoterThatCannotSaveItsMetadata) {
+  create_table(0);
+  simulation_.run_for(5s);
+  SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
+  disk.get_options().write_error_probability = 1;
+  execute_queries({"ALTER TABLE ks.t WITH comment = 'changed'"});
+  for (int check_count = 0; check_count < 10; ++check_count) {
+    simulation_.run_for(1300ms);
+    ASSERT_THAT(get_command_error(1, "check-safe-to-stop"), testing::HasSubstr("schema and"));
+  }
+  EXPECT_THAT(run_command(1, "status").value().dump(), testing::HasSubstr("cannot save"));
+  EXPECT_OK(run_command(2, "check-safe-to-stop"));
+  disk.get_options().write_error_probability = 0;
+  simulation_.run_for(5s);
+  EXPECT_OK(run_command(1, "check-safe-to-stop"));
+}
+
+TEST_F(StorageCommandTest, NoStopIsSafeBesideABrokenLinkBetweenTheOtherReplicas) {
+  create_table(1);
+  simulation_.partition_machines(cluster_.get_machine(0), cluster_.get_machine(1));
+  simulation_.run_for(10s);
+  EXPECT_THAT(get_command_error(2, "check-safe-to-stop"),
+              testing::AllOf(testing::HasSubstr("keyspace ks"), testing::HasSubstr("schema and")));
+  EXPECT_THAT(run_command(2, "status").value().dump(), testing::HasSubstr("does not reach"));
+  simulation_.unblock_link(cluster_.get_machine(0), cluster_.get_machine(1));
+  simulation_.unblock_link(cluster_.get_machine(1), cluster_.get_machine(0));
+  simulation_.run_for(10s);
+  EXPECT_OK(run_command(2, "check-safe-to-stop"));
+}
+
+class FiveReplicaStopTest : public BackupFixture {
+ protected:
+  FiveReplicaStopTest() : BackupFixture(5, 5) {}
+};
+
+TEST_F(FiveReplicaStopTest, OneBrokenLinkLeavesAQuorum) {
+  create_table(1);
+  simulation_.run_for(10s);
+  simulation_.partition_machines(cluster_.get_machine(0), cluster_.get_machine(1));
+  simulation_.run_for(10s);
+  EXPECT_OK(run_command(4, "check-safe-to-stop"));
+}
+
 TEST_F(StorageCommandTest, NodeKeepsRunningAfterAFailedLogWrite) {
   create_table(1);
   // A fault while a spare segment is being prepared only makes the log refuse writes.
@@ -85,6 +146,23 @@ TEST_F(StorageCommandTest, ErasureMergesTheSnapshotOfALaterTruncate) {
   run_on_all_nodes("restore", {{"name", "dropped-ks-t-1"}});
   EXPECT_OK(run_command(0, "check-restore"));
   EXPECT_EQ(select_rows("SELECT JSON k, c FROM ks.t"), expected_rows);
+}
+
+TEST_F(StorageCommandTest, ErasureKeepsASnapshotWithAReadError) {
+  create_table(100);
+  execute_queries({"TRUNCATE ks.t"});
+  simulation_.run_for(5s);
+  std::map<std::string, std::string> contents_by_path;
+  for (const std::string& path : disk_.list_files("/data/snapshots")) {
+    if (!path.ends_with(".sst")) continue;
+    contents_by_path[path] = *disk_.read_file(path);
+    disk_.make_sector_unreadable(path, 0);
+  }
+  EXPECT_THAT(get_command_error(0, "erase-deleted-data"), testing::HasSubstr("delete-snapshot"));
+  for (const auto& [path, contents] : contents_by_path) disk_.write_file(path, contents);
+  ASSERT_OK(run_command(0, "erase-deleted-data"));
+  ASSERT_OK(run_command(0, "restore", {{"name", "dropped-ks-t-1"}}));
+  EXPECT_THAT(select_rows("SELECT JSON k FROM ks.t"), testing::SizeIs(100));
 }
 
 TEST_F(StorageCommandTest, ErasureFailsBesideAPendingSnapshot) {
