@@ -15,3 +15,5 @@ That misses a truncation only if all of these rows were written again since. A `
 
 **Later.** An independent model that tested restores found that rows without values were never sampled, so a table with only key columns still resumed.
 They now count as the newest rows of their page. Test: `test_resumption_notices_a_truncate_of_a_table_with_only_key_columns`.
+
+Another model suspected that a checkpoint fits a second cluster with the same statements. Two such clusters refused it: CQL table ids derive from the random cluster id.
