@@ -18,6 +18,10 @@ loss, appended to `recovery_state` without a new version.
 **What remains.** A disk from before a purge round accepts writes while its rebuild waits. If it loses their backlog for all replicas too, the discard takes them: they look like the purged rows beside them,
 and waiting for the operator would stop the ordinary recovery of such disks, whose replays the fence refuses.
 
+**Failed attempt at that.** Each repair mark stored the end of the records that were lost rather than refused, and `recovery_state` the log positions after the last verified boot without such a rebuild. A later loss for all replicas made the disk wait for the operator.
+That kept the writes. But in one of 500 simulated seeds with rollbacks, which had a backlog quota of 0, the recovery of an old disk then waited for the operator too, so the change was withdrawn. Probably the copy was taken during an earlier such rebuild, so that its old records counted as later ones.
+A fix must advance the positions when it finds a round that began after the copy.
+
 **Cost.** After log damage that includes undelivered records, or a backlog that was dropped for all replicas, the rebuild first reads and compares the span. A node that has also lost a purged tombstone then waits for the operator.
 During that wait, a peer that restarts cannot copy the dropped writes, and waits too.
 

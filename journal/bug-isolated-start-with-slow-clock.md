@@ -28,5 +28,6 @@ A reading says whether its clock is verified; that of an earlier release counts 
 
 **Still open.** That includes a datacenter with all replicas of a keyspace, which now fails `check-ready` meanwhile; an independent model that tested this fix found it.
 Its nodes cannot distinguish a run with correct clocks from one in which they share a slow time server while the other half runs behind a partition. In the second, their writes would lose to earlier ones.
+Saving the kernel's boot id with the clock's offset would not help a restart without a reboot: both are also unchanged on virtual machines that were suspended for an hour.
 
 **Tests.** `MinorityClockTest.*`, whose `KnownIssue` test is an expected failure.
