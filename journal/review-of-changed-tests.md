@@ -170,6 +170,20 @@ A sixth independent model read the changes to existing tests from `e6891ae` to `
 | The audit's exemptions (`dfd252d`) | Accepted, and stricter; from reading. Both releases print the version that it parses |
 | The fix `e6891ae` | Accepted; from reading. Releasing a round cancels its queued writes, and nothing suspends between the new check and that release. The only other wait follows a replica's refusal, so that write already counts as sent |
 
+## Seventh review
+
+A seventh independent model read the changes to existing tests from `06e4eb5` to `2bbe45a`.
+
+| Change | Verdict |
+|---|---|
+| `RestoreIntoTheLiveTableContinuesUnderItsHold` became `KnownIssueRestoreIntoTheLiveTableIsRefusedUnderItsHold` | **Less strict.** It had lost the assertion that `check-restore` succeeds, which holds and is restored. The expected failure is accepted: its fix returned purged rows and was undone, and the README lists the bug |
+| A repair during a copy waits until the joining node is up (`1a29dc7`) | Accepted. It waits for a condition, still asserts that the copy runs, and accepts only the same error |
+| The simulation restores no disk of a removed member (`08af809`) | Accepted; a directed test now checks that such a disk is refused. The condition is wider than necessary: it also covers a corruption without a new admission, and a copy that was taken while the new member was down. It skipped none of 322 `disk_rollback` faults in 80 seeds with topology changes, wipes and corruption |
+| `NextFieldDoesNotGetTheIndexOfALostOne` expects a refusal for an unused type | Accepted. A lost field may have used that type. `TypeOfAKeyspaceWithoutEarlierUserTypeColumnsGetsAField` checks the case that still succeeds |
+| `ConfirmedClockTest` accepts only a small step | Accepted, and stricter: the lag is exact, and is checked for two days |
+| Expected failures of restores, batches, clocks and statement ids became ordinary tests | Accepted. Each asserts the correct result, and the narrower bugs have new expected failures |
+| `SlowSnapshotsThatStartTogetherKeepTheirTombstones`, `DeadWitnessRestoreTest`, `ReplicaCluster` | Accepted; only moved |
+
 ## Checks that were loosened earlier
 
 | Check | State |

@@ -346,6 +346,7 @@ TEST_F(PurgeBetweenSnapshotsTest, KnownIssueRestoreIntoTheLiveTableIsRefusedUnde
         run_command(index, "restore", {{"name", "backup"}, {"allow_purged_deletions", "true"}}));
     purge_row();
   }
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
   EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
 }
 
