@@ -20,7 +20,7 @@
 namespace widecore::server {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCDROPPD", 4};
+constexpr RecordFormat kStateFormat{"WCDROPPD", 5};
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kSnapshotRetryDelay = 1min;
 constexpr Duration kWitnessRetryDelay = 1s;
