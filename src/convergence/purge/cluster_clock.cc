@@ -174,6 +174,7 @@ WallSeconds ClusterClock::get_median_seconds() {
 
 Task<> ClusterClock::reset_offsets() {
   confirmed_clock_.reset_offsets();
+  has_confirmed_time_ = true;
   peer_offsets_.clear();
   accepted_offsets_.clear();
   co_await publish_estimate();
@@ -188,6 +189,7 @@ Task<Duration> ClusterClock::confirm_wall_clock() {
   const Duration previous_offset = confirmed_clock_.get_offset();
   const Duration offset = measure_wall_offset();
   confirmed_clock_.raise_offset(offset);
+  has_confirmed_time_ = true;
   co_await publish_confirmed_time();
   co_return offset - previous_offset;
 }
@@ -222,7 +224,7 @@ Task<> ClusterClock::run_measurement_loop() {
     for (bool is_due = false; !is_due;) {
       co_await sleep_for(kStepCheckInterval);
       is_due = get_monotonic_time() >= end_time;
-      if (is_due || !are_all_measured || needs_peer_clock_ ||
+      if (is_due || !are_all_measured || needs_peer_clock_ || !has_confirmed_time_ ||
           !estimate_.is_current_offset(local_offset_) ||
           std::chrono::abs(measure_wall_offset() - local_offset_) > kMinStep) {
         are_all_measured = co_await measure_peers();
@@ -259,10 +261,14 @@ Task<bool> ClusterClock::measure_peers() {
     record_reading(peers[index], *outcomes[index]);
     confirmed_offset = std::max(confirmed_offset, outcomes[index]->confirmed);
   }
-  const bool had_confirmed_time = std::exchange(has_confirmed_time_, true);
-  if (confirmed_offset && !had_confirmed_time) {
+  if (confirmed_offset && !has_confirmed_time_) {
     const Duration time = get_monotonic_time().time_since_epoch() + *confirmed_offset;
     confirmed_clock_.restore_state({time, time});
+  }
+  // Without a peer's confirmed time the wall clock is trusted, unless an unreachable peer may have
+  // one.
+  if (confirmed_offset || std::ranges::all_of(outcomes, &Result<PeerOffsets>::has_value)) {
+    has_confirmed_time_ = true;
   }
   if (confirmed_offset) {
     confirmed_clock_.raise_offset(std::min(*confirmed_offset, measure_wall_offset()));
@@ -370,6 +376,7 @@ Task<> ClusterClock::publish_estimate() {
 
 // An outdated file only delays purging after a restart.
 Task<> ClusterClock::save_state() {
+  if (!has_confirmed_time_) co_return;
   is_saving_ = true;
   const Result<> saved =
       co_await save_record_file(kStateFormat, state_path_, confirmed_clock_.get_state());

@@ -80,7 +80,8 @@ class ClusterClock {
   const PublishFunction publish_estimate_;
   // A horizon is twice the margin behind this clock, so a smaller error purges nothing unexpired.
   ConfirmedClock confirmed_clock_{2 * margin_};
-  // False while a node without an earlier run has not asked its peers.
+  // False on a node without an earlier run, until a peer has supplied the confirmed time or all
+  // have answered without one. Meanwhile `confirmed_clock_` is neither saved nor offered to peers.
   bool has_confirmed_time_ = false;
   bool needs_peer_clock_ = true;
   bool is_saving_ = false;

@@ -256,6 +256,48 @@ TEST_F(WrongClockTest, ClocksThatStayFastForDaysExpireNoValue) {
   write_to_all(kInsert);
 }
 
+// The parameter is the number of nodes that join behind one partition.
+class IsolatedJoinClockTest : public WrongClockTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(IsolatedJoinClockTest, NewNodeConfirmsNoStep) {
+  write_to_all(fmt::format("{} USING TTL 2592000", kInsert));
+  step_all_clocks(40 * 24h);
+  const std::string metadata_path =
+      server::get_metadata_directory(std::string(simulation::TestCluster::kDataDirectory)) +
+      "/metadata";
+  std::vector<size_t> new_nodes;
+  while (new_nodes.size() < GetParam()) {
+    SimulatedMachine& machine = cluster.get_machine(new_nodes.emplace_back(cluster.add_node({})));
+    set_clock_error(new_nodes.back(), 40 * 24h);
+    const auto is_admitted = [&] {
+      return machine.get_disk().read_file(metadata_path).has_value();
+    };
+    ASSERT_TRUE(simulation.run_until(is_admitted, 1min));
+    machine.kill_process();
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      simulation.partition_machines(machine, cluster.get_machine(node));
+    }
+  }
+  // The second process loads what the first has saved.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (const size_t node : new_nodes) {
+      cluster.get_machine(node).kill_process();
+      cluster.start_node(node);
+    }
+    simulation.run_for(30s);
+  }
+  simulation.heal_network();
+  for (const size_t node : new_nodes) {
+    ASSERT_TRUE(simulation.run_until([&] { return cluster.is_serving(node); }, 10min));
+  }
+  simulation.run_for(2min);
+  run_on_node(0, [](CoreServices& services) {
+    EXPECT_GT((get_wall_seconds() - services.purge->get_clock().get_seconds()) * 1s, 39 * 24h);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, IsolatedJoinClockTest, testing::Values(1, 2));
+
 TEST_F(WrongClockTest, OperatorConfirmsTheTimeOfAnOutageOfAllNodes) {
   const auto confirm_clock = [&](size_t node) {
     server::AdminCall call{.node = cluster.get_node(node)};
