@@ -7,6 +7,8 @@
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_messages.h"
+#include "convergence/recovery/recovery_service.h"
+#include "convergence/recovery/replicated_spans.h"
 #include "rpc/rpc_service.h"
 #include "runtime/record_file.h"
 #include "server/backup/table_selection.h"
@@ -21,6 +23,7 @@ using convergence::PermanentLosses;
 constexpr RecordFormat kFormat{"WCRESTOR", 4};
 constexpr Duration kQueryTimeout = 10s;
 constexpr size_t kPeerCopyCount = 4;
+constexpr uint16_t kPendingLossProtocolVersion = 6;
 
 struct ReceiptQuery {
   static constexpr rpc::Verb kVerb{242, rpc::Lane::bulk, SchedulingClass::scan};
@@ -34,6 +37,12 @@ struct ReceiptCopy {
 
   RestoreReceipt receipt;
   WIDECORE_FIELDS(receipt)
+};
+
+struct PendingLossQuery {
+  static constexpr rpc::Verb kVerb{246, rpc::Lane::bulk, SchedulingClass::scan};
+  using Response = PermanentLosses;
+  WIDECORE_FIELDS()
 };
 
 // One copy of a snapshot may be corrupt, and another intact.
@@ -91,8 +100,40 @@ Task<Result<>> fetch_losses(CoreServices& services, rpc::Endpoint peer, Permanen
   co_return Result<>();
 }
 
+// Returns the local losses of spans without another replica, which reach the purge state only with
+// accept-data-loss. Their ids are new, so they count as later than every restore.
+PermanentLosses list_pending_losses(CoreServices& services) {
+  const std::vector<convergence::Loss>& local_losses =
+      services.recovery->get_context().state.losses;
+  if (local_losses.empty()) return {};
+  auto spans = convergence::list_replicated_spans(*services.cluster->get_metadata());
+  std::erase_if(spans, [](const convergence::ReplicatedSpan& span) {
+    return span.current_replica_count == 0 ||
+           span.other_replicas.size() > span.gaining_replicas.size();
+  });
+  std::map<TableId, std::vector<storage::TokenSpan>> spans_by_table;
+  for (const convergence::Loss& loss : convergence::split_losses(local_losses, spans)) {
+    spans_by_table[loss.table_id].push_back(loss.span);
+  }
+  PermanentLosses losses;
+  for (auto& [table_id, lost_spans] : spans_by_table) {
+    losses[get_random()()] = {{table_id}, std::move(lost_spans)};
+  }
+  return losses;
+}
+
+// The pending losses are fetched first, so that one which is accepted meanwhile is not missed.
 Task<Result<Receipts>> fetch_receipts_and_losses(CoreServices& services, rpc::Endpoint peer,
                                                  PermanentLosses& losses) {
+  Result<PermanentLosses> pending_losses =
+      co_await services.rpc->call(peer, PendingLossQuery(), get_monotonic_time() + kQueryTimeout);
+  if (pending_losses) {
+    losses.merge(*pending_losses);
+  } else if (pending_losses.error().code == ErrorCode::timeout ||
+             services.rpc->get_peer(peer, rpc::Lane::bulk).get_protocol_version() >=
+                 kPendingLossProtocolVersion) {
+    co_return std::unexpected(pending_losses.error());
+  }
   CO_RETURN_IF_ERROR(co_await fetch_losses(services, peer, losses));
   co_return co_await services.rpc->call(peer, ReceiptQuery(), get_monotonic_time() + kQueryTimeout);
 }
@@ -131,6 +172,10 @@ RestoreLedger::RestoreLedger(Node& node) : node_(node) {
       [this](rpc::Endpoint, ReceiptQuery) { return load_receipts(); });
   node.get_services().rpc->register_call_handler<ReceiptCopy>(
       [this](rpc::Endpoint, ReceiptCopy copy) { return store_receipt(std::move(copy.receipt)); });
+  node.get_services().rpc->register_call_handler<PendingLossQuery>(
+      [this](rpc::Endpoint, PendingLossQuery) -> Task<Result<PermanentLosses>> {
+        co_return list_pending_losses(node_.get_services());
+      });
 }
 
 std::string RestoreLedger::get_path() const {
@@ -199,6 +244,7 @@ Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
   CO_ASSIGN_OR_RETURN(collected.receipts, co_await load_receipts());
   CoreServices& services = node_.get_services();
   PermanentLosses losses = services.purge_gate->get_state().get_permanent_losses();
+  losses.merge(list_pending_losses(services));
   std::vector<IpAddress> addresses;
   std::vector<Task<Result<Receipts>>> queries;
   for (const cluster::NodeInfo& peer : list_queried_peers(*services.cluster->get_metadata())) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/cluster_metadata.h"
 #include "unit/backup/backup_fixture.h"
 
@@ -10,8 +12,8 @@ class RestoreReceiptTest : public BackupFixture {
  protected:
   RestoreReceiptTest() : BackupFixture(3, 1) {}
 
-  // Restores the snapshot of node 2 through `restoring_index`, and then wipes the disk of node 2.
-  void restore_and_wipe_disk(size_t restoring_index) {
+  // Restores the snapshot of node 2 through `restoring_index`, and the others where they are.
+  void restore_snapshots(size_t restoring_index) {
     create_table(kRowCount);
     run_on_all_nodes("snapshot", {{"name", "backup"}});
     execute_queries({"TRUNCATE ks.t"});
@@ -26,8 +28,12 @@ class RestoreReceiptTest : public BackupFixture {
     ASSERT_OK(run_command(restoring_index, "restore",
                           {{"name", restoring_index == 2 ? "backup" : "copy"}}));
     ASSERT_EQ(get_command_error(0, "check-restore"), "");
+  }
+
+  void restore_and_wipe_disk(size_t restoring_index) {
+    ASSERT_NO_FATAL_FAILURE(restore_snapshots(restoring_index));
     cluster_.get_machine(2).cut_power();
-    disk.wipe_contents();
+    cluster_.get_machine(2).get_disk().wipe_contents();
     cluster_.start_node(2);
     simulation_.run_for(15s);
     ASSERT_OK(run_command(2, "accept-data-loss"));
@@ -58,6 +64,24 @@ TEST_F(RestoreReceiptTest, DataLossInvalidatesTheRestoreThroughAnotherNode) {
   ASSERT_OK(run_command(0, "restore", {{"name", "copy"}}));
   EXPECT_EQ(get_command_error(0, "check-restore"), "");
   EXPECT_EQ(select_rows("SELECT JSON k FROM ks.t").size(), kRowCount);
+}
+
+TEST_F(RestoreReceiptTest, LossOfTheOnlyReplicaInvalidatesARestoreBeforeItIsAccepted) {
+  ASSERT_NO_FATAL_FAILURE(restore_snapshots(0));
+  cluster_.get_machine(2).cut_power();
+  SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
+  for (const std::string& path : disk.list_files("/data/core0")) disk.remove_file(path);
+  cluster_.start_node(2);
+  ASSERT_TRUE(simulation_.run_until([&] { return cluster_.is_serving(2); }, 2min));
+  simulation_.run_for(15s);
+  ASSERT_FALSE(cluster_.has_recovered(2));
+  for (const size_t index : {0, 2}) {
+    EXPECT_THAT(get_command_error(index, "check-restore"),
+                testing::HasSubstr("Missing token ranges"));
+  }
+  ASSERT_OK(run_command(2, "accept-data-loss"));
+  ASSERT_OK(run_command(0, "restore", {{"name", "copy"}}));
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
 }
 
 // Node 0 has restored all snapshots.
@@ -119,6 +143,16 @@ TEST_F(TwoReplicaReceiptTest, OnlyTheLossOfAllReplicasInvalidatesARestore) {
   ASSERT_LT(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
   EXPECT_THAT(get_command_error(0, "check-restore"), testing::HasSubstr("Missing token ranges"));
   EXPECT_EQ(get_command_error(0, "check-restore", {{"keyspace", "other"}}), "");
+}
+
+// A known issue: a source that has not verified its disk reports a total loss.
+TEST_F(TwoReplicaReceiptTest, KnownIssueRebuildFromUnverifiedReplicasInvalidatesARestore) {
+  for (const size_t index : {0, 2, 3, 4}) cluster_.get_machine(index).kill_process();
+  wipe_disks({1});
+  for (const size_t index : cluster_.list_active_nodes()) start_node(index);
+  ASSERT_EQ(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
+  const std::string error = get_command_error(0, "check-restore");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "Missing token ranges");
 }
 
 }  // namespace
