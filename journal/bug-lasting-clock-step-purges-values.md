@@ -10,7 +10,8 @@
 A step of over twice the margin now stays unconfirmed, and the confirmed time advances with the monotonic clock. After one to two days `status` reports the delay. `confirm-clock` on one node ends it; the others adopt that time as they do after a restart.
 The command refuses a clock that the majority contradicts.
 
-The end of a period used to lower the confirmed time to the lowest reading of that day. A brief backward step would now delay purging for good, so it is lowered at most to the present reading.
+The end of a period used to lower the confirmed time to the lowest reading of that day. A brief backward step would now delay purging for good, so it is lowered only to the highest reading of the period in this process.
+Using the last reading was not enough: a review found that a step of all clocks across the end of the period still counted. So a lasting backward step now counts after one to two days, or at `reset-purge-fence`.
 
 **Rejected.** Confirming at a limited rate: it still purges early, only less so. Using `reset-purge-fence`: operators run that when some clocks have just been fast.
 

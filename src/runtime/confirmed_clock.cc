@@ -13,12 +13,14 @@ Duration measure_wall_offset() {
 Duration ConfirmedClock::get_offset() {
   const Duration offset = measure_wall_offset();
   const MonotonicTime now = get_monotonic_time();
-  if (!offsets_) offsets_ = {offset, offset, now};
+  if (!offsets_) offsets_ = {offset, offset, offset, now};
   offsets_->candidate = std::min(offsets_->candidate, offset);
+  offsets_->highest = std::max(offsets_->highest, offset);
   if (now - offsets_->candidate_time >= kConfirmationPeriod &&
       offsets_->candidate - offsets_->confirmed <= max_trusted_step_) {
-    // A backward step that has been corrected must not make the correction a forward step.
-    offsets_ = {std::clamp(offsets_->confirmed, offsets_->candidate, offset), offset, now};
+    // A brief backward step must not make its correction a forward step.
+    offsets_ = {std::clamp(offsets_->confirmed, offsets_->candidate, offsets_->highest), offset,
+                offset, now};
   }
   return std::min(offset, offsets_->confirmed);
 }
@@ -54,7 +56,7 @@ void ConfirmedClock::restore_state(const State& state) {
     return wall_offset - offset <= max_trusted_step_ ? std::max(offset, wall_offset) : offset;
   };
   offsets_ = {compute_offset(state.confirmed_time), compute_offset(state.candidate_time),
-              now - state.candidate_age};
+              wall_offset, now - state.candidate_age};
 }
 
 }  // namespace widecore

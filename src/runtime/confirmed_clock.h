@@ -53,6 +53,7 @@ class ConfirmedClock {
   struct Offsets {
     Duration confirmed;
     Duration candidate;  // The lowest since `candidate_time`.
+    Duration highest;    // The highest since `candidate_time`, in this process.
     MonotonicTime candidate_time;
   };
   const Duration max_trusted_step_;

@@ -203,5 +203,30 @@ TEST(ConfirmedClockTest, AcceptsOnlyASmallForwardStepThatLasts) {
       200h);
 }
 
+TEST(ConfirmedClockTest, AcceptsOnlyABackwardStepThatLasts) {
+  Simulation simulation{1};
+  SimulatedMachine& machine = simulation.add_machine();
+  simulation.run_task(
+      machine,
+      [&]() -> Task<> {
+        ConfirmedClock clock(/*max_trusted_step=*/90min);
+        const auto get_lag = [&] { return get_wall_seconds() - clock.get_seconds(); };
+        co_await sleep_for(ConfirmedClock::kConfirmationPeriod - 1min);
+        machine.set_clock_skew(-2h);
+        co_await sleep_for(2min);
+        EXPECT_EQ(get_lag(), 0U);
+        machine.set_clock_skew(0h);
+        EXPECT_EQ(get_lag(), 0U);
+        machine.set_clock_skew(-2h);
+        for (int hour = 0; hour < 50; ++hour) {
+          EXPECT_EQ(get_lag(), 0U);
+          co_await sleep_for(1h);
+        }
+        machine.set_clock_skew(0h);
+        EXPECT_EQ(get_lag(), 7200U);
+      },
+      100h);
+}
+
 }  // namespace
 }  // namespace widecore::replication
