@@ -28,6 +28,23 @@ bool is_removal_refusal(const Error& error) {
          error.code == ErrorCode::invalid_configuration;
 }
 
+// A removal ends the wait only if it covers all awaited voters, and a majority can vote for it.
+std::string format_voter_wait_advice(RaftDriver& raft, const MetadataState& state) {
+  const size_t awaited_count = raft.get_witnesses().get_awaited_nodes().size();
+  std::set<NodeId> damaged_voters = raft.get_witnesses().get_nodes_with_lost_state();
+  if (raft.has_lost_state()) damaged_voters.insert(raft.get_local_node_id());
+  std::string advice = "if the missing voters will not return, ";
+  if (!damaged_voters.empty()) {
+    advice = fmt::format("the Raft state of {} is rolled back or lost; {}",
+                         format_node_addresses(*state.topology, damaged_voters), advice);
+  } else if (2 * awaited_count < state.voters.size() &&
+             (!state.topology->transition || state.topology->is_moving_data())) {
+    advice += awaited_count == 1 ? "remove or replace them" : "name all of them in one remove-node";
+    advice += ", and if that fails, ";
+  }
+  return advice + "run recover-metadata-quorum";
+}
+
 }  // namespace
 
 ClusterController::Member::Member(ClusterController& controller, StoredNodeState stored,
@@ -253,9 +270,9 @@ std::vector<std::string> ClusterController::list_problems() const {
       !voters.empty()) {
     problems.push_back(fmt::format(
         "does not vote on schema and membership changes until it hears from {}, which may know a "
-        "later state of its disk; remove or replace a node that will not return, or run "
-        "recover-metadata-quorum",
-        format_node_addresses(member_->replica.get_topology(), voters)));
+        "later state of its disk; {}",
+        format_node_addresses(member_->replica.get_topology(), voters),
+        format_voter_wait_advice(member_->raft, member_->replica.get_state())));
   }
   if (member_->raft.is_registration_overdue()) {
     problems.emplace_back(

@@ -57,7 +57,8 @@ struct WitnessResponse {
   // this and `log_end`.
   bool is_verified = true;
   std::pair<raft::Term, raft::LogIndex> log_end{};
-  WIDECORE_FIELDS(state_version, epoch, is_verified, log_end)
+  bool has_lost_state = false;  // See RaftDriver::has_lost_state(). Older versions omit it.
+  WIDECORE_FIELDS(state_version, epoch, is_verified, log_end, has_lost_state)
 };
 
 // Asks for the greatest RaftMessage::state_version that the receiver has had from `server`.

@@ -126,9 +126,10 @@ void RaftDriver::start(bool is_incarnation_new) {
   transport_.register_call_handler<WitnessRequest>(
       [this](rpc::Endpoint, WitnessRequest request) -> Task<Result<WitnessResponse>> {
         const auto known = record_.witnessed_versions.find(request.server);
-        co_return WitnessResponse{
-            known == record_.witnessed_versions.end() ? 0 : known->second, replica_.get_epoch(),
-            is_verified() && !witnesses_.may_have_missed_commits(), record_.state.get_log_end()};
+        co_return WitnessResponse{known == record_.witnessed_versions.end() ? 0 : known->second,
+                                  replica_.get_epoch(),
+                                  is_verified() && !witnesses_.may_have_missed_commits(),
+                                  record_.state.get_log_end(), has_lost_state()};
       });
   transport_.register_call_handler<RaftPauseRequest>(
       [this](rpc::Endpoint, RaftPauseRequest request) -> Task<Result<RaftPauseResponse>> {
@@ -152,6 +153,11 @@ void RaftDriver::start(bool is_incarnation_new) {
 std::optional<raft::ServerId> RaftDriver::find_unregistered_incarnation() const {
   if (!is_active_ || was_registered_ || is_registered()) return std::nullopt;
   return record_.incarnation;
+}
+
+bool RaftDriver::has_lost_state() const {
+  return !is_registered() ||
+         (is_awaiting_witnesses() && witnesses_.get_witnessed_version() > initial_version_);
 }
 
 bool RaftDriver::is_registration_overdue() const {
@@ -199,7 +205,8 @@ Task<> RaftDriver::run_tick_loop() {
 }
 
 Task<> RaftDriver::verify_record() {
-  const uint64_t version = co_await witnesses_.fetch_witnessed_version(record_.incarnation);
+  const uint64_t version = co_await witnesses_.fetch_witnessed_version(
+      record_.incarnation, server_->get_log().get_configuration().voters);
   is_record_verified_ = version <= initial_version_;
   has_rollback_evidence_ = !is_record_verified_;
   signal_activity();

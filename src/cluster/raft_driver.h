@@ -32,6 +32,8 @@ class RaftDriver {
   bool is_registration_overdue() const;
   // Whether the local Raft state has been verified, and the topology has its id.
   bool is_verified() const { return is_active_ && !is_awaiting_witnesses() && is_registered(); }
+  // Whether the Raft state of the id in the topology is lost, or is known to be rolled back.
+  bool has_lost_state() const;
   RaftWitnesses& get_witnesses() { return witnesses_; }
   // An operator or a join request has declared that no process of `node` runs.
   void mark_node_dead(NodeId node) { dead_nodes_.insert(node); }

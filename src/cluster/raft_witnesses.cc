@@ -19,7 +19,8 @@ RaftWitnesses::RaftWitnesses(Transport& transport, MetadataReplica& replica,
                              const FailureDetector& failure_detector)
     : transport_(transport), replica_(replica), failure_detector_(failure_detector) {}
 
-Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server) {
+Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server,
+                                                      std::vector<raft::ServerId> log_voters) {
   std::set<NodeId> asked_nodes;
   const MonotonicTime link_deadline = get_monotonic_time() + kBrokenLinkTimeout;
   const auto is_behind_broken_link = [&](NodeId id) {
@@ -47,9 +48,20 @@ Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server) {
     std::erase_if(awaited_nodes_,
                   [&](NodeId id) { return !asked_nodes.contains(id) || is_up(id); });
     if (witnesses.empty()) break;
+    std::set<NodeId> unapplied_voters;
+    if (!awaited_nodes_.empty()) {
+      for (const raft::ServerId voter : log_voters) {
+        const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(voter);
+        if (voter == server || node == nullptr || witnesses.contains(node->id)) continue;
+        if (is_up(node->id)) unapplied_voters.insert(node->id);
+      }
+    }
     if (!asked_nodes.empty()) co_await sleep_for(kRetryDelay);
     WaitGroup requests;
-    for (const NodeId id : witnesses) requests.spawn(ask_witness(id, server));
+    for (const NodeId id : witnesses) requests.spawn(ask_witness(id, server, heard_nodes_));
+    for (const NodeId id : unapplied_voters) {
+      requests.spawn(ask_witness(id, server, heard_unapplied_voters_));
+    }
     co_await requests.wait();
     asked_nodes.merge(witnesses);
   }
@@ -130,19 +142,21 @@ std::set<NodeId> RaftWitnesses::list_missing_voters(raft::ServerId server,
   if (has_enough_answers_) return {};
   const MetadataState& state = replica_.get_state();
   std::set<NodeId> missing_voters = list_other_voters();
-  std::erase_if(missing_voters, [&](NodeId id) {
-    return heard_nodes_.contains(id) || lost_nodes_.contains(id) ||
-           std::ranges::count(removed_nodes, id) != 0 ||
-           !state.topology->nodes[id].is_participant();
-  });
+  std::erase_if(missing_voters, [&](NodeId id) { return heard_nodes_.contains(id); });
+  // A voter that will not return may have formed a majority with `server` and with one that will.
   const bool is_majority = std::ranges::count(state.voters, server) != 0 &&
                            missing_voters.size() + 1 > state.voters.size() / 2;
   if (!is_majority && !heard_nodes_.empty()) missing_voters.clear();
+  std::erase_if(missing_voters, [&](NodeId id) {
+    return lost_nodes_.contains(id) || std::ranges::count(removed_nodes, id) != 0 ||
+           !state.topology->nodes[id].is_participant();
+  });
   return missing_voters;
 }
 
 // The list of voters may be as old as the Raft state, so it is brought up to each witness's.
-Task<> RaftWitnesses::ask_witness(NodeId node, raft::ServerId server) {
+Task<> RaftWitnesses::ask_witness(NodeId node, raft::ServerId server,
+                                  std::set<NodeId>& responders) {
   const rpc::Endpoint witness = replica_.get_topology().nodes[node].get_endpoint();
   const auto response = co_await transport_.call(witness, WitnessRequest{server}, kWitnessTimeout);
   unreachable_nodes_.erase(node);
@@ -154,9 +168,12 @@ Task<> RaftWitnesses::ask_witness(NodeId node, raft::ServerId server) {
   if (!ignores_repeated_versions_ || !has_answered(node)) {
     witnessed_version_ = std::max(witnessed_version_, response->state_version);
   }
+  responders.insert(node);
+  nodes_with_lost_state_.erase(node);
+  if (response->has_lost_state) nodes_with_lost_state_.insert(node);
+  if (!heard_nodes_.contains(node)) co_return;
   max_log_end_ = std::max(max_log_end_, response->log_end);
   has_enough_answers_ |= response->is_verified && list_other_voters().contains(node);
-  heard_nodes_.insert(node);
 }
 
 }  // namespace widecore::cluster

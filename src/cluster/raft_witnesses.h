@@ -17,7 +17,10 @@ class RaftWitnesses {
   // restarted may have missed a commit. So it also waits until one has answered that is verified
   // itself, or until `server` can have formed no majority with those that have not answered.
   // After the answer of a verified voter, one behind a broken link counts as down.
-  Task<uint64_t> fetch_witnessed_version(raft::ServerId server);
+  // `log_voters` is the last configuration of the local log. An election during the wait needs
+  // their votes, so they are asked too, but only the answers of applied voters end the wait.
+  Task<uint64_t> fetch_witnessed_version(raft::ServerId server,
+                                         std::vector<raft::ServerId> log_voters = {});
   // The voters that are down and that fetch_witnessed_version() waits for.
   const std::set<NodeId>& get_awaited_nodes() const { return awaited_nodes_; }
   // The Raft state of `node` will not return, so nothing waits for it.
@@ -27,7 +30,11 @@ class RaftWitnesses {
   // Whether fetch_witnessed_version() would return if `removed_nodes` were no participants.
   bool has_enough_answers_without(raft::ServerId server,
                                   std::span<const NodeId> removed_nodes) const;
-  bool has_answered(NodeId node) const { return heard_nodes_.contains(node); }
+  bool has_answered(NodeId node) const {
+    return heard_nodes_.contains(node) || heard_unapplied_voters_.contains(node);
+  }
+  // The nodes whose last answer had WitnessResponse::has_lost_state.
+  const std::set<NodeId>& get_nodes_with_lost_state() const { return nodes_with_lost_state_; }
   // Call before the local server sends a message during fetch_witnessed_version(). It may send only
   // to nodes that have answered, whose later answers then include the versions of this process.
   void ignore_repeated_versions() { ignores_repeated_versions_ = true; }
@@ -51,12 +58,14 @@ class RaftWitnesses {
   std::set<NodeId> list_missing_voters(raft::ServerId server,
                                        std::span<const NodeId> removed_nodes = {}) const;
   bool has_missed_ticks() const;
-  Task<> ask_witness(NodeId node, raft::ServerId server);
+  Task<> ask_witness(NodeId node, raft::ServerId server, std::set<NodeId>& responders);
 
   Transport& transport_;
   MetadataReplica& replica_;
   const FailureDetector& failure_detector_;
   std::set<NodeId> heard_nodes_;
+  std::set<NodeId> heard_unapplied_voters_;
+  std::set<NodeId> nodes_with_lost_state_;
   std::set<NodeId> lost_nodes_;
   std::set<NodeId> unreachable_nodes_;  // Their last request got no response.
   std::set<NodeId> awaited_nodes_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "cluster/node_storage.h"
 #include "cluster/start_progress.h"
 #include "cql/plan/statement_plan.h"
 #include "cql/statement_id.h"
@@ -489,6 +490,74 @@ TEST_F(InterruptedRemovalTest, KnownIssueSuccessorThatStopsBeforeItsAdmissionEnd
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
 }
 
+// A known issue: the entry that starts the removal has overwritten the acknowledged one.
+TEST_F(InterruptedRemovalTest, KnownIssueCancellationRestoresNoOverwrittenChange) {
+  ASSERT_OK(change_topology(2, removal));
+  const Epoch start_epoch = nodes[2].get_metadata().get_topology().transition->start_epoch;
+  ASSERT_OK(change_topology(2, CancelTransition{start_epoch}));
+  TestCluster::start_node(nodes[0]);
+  cluster.simulation.run_for(15s);
+  const bool has_keyspace =
+      nodes[2].get_metadata().get_schema().find_keyspace("acknowledged") != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_keyspace), "has_keyspace");
+}
+
+TEST_F(MetadataForkTest, StatusRecommendsNoRemovalBesideAnExposedRollback) {
+  ASSERT_EQ(cluster.get_consensus_status(nodes[0]).leader, nodes[0].get_id());
+  const NodeId dead_node = nodes[2].get_id();
+  nodes[2].machine->cut_power();
+  commit_and_roll_back();
+  nodes[0].machine->cut_power();
+  restart_nodes({0, 1});
+  cluster.simulation.run_for(5s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_THAT(list_problems(index),
+                testing::ElementsAre(testing::AllOf(
+                    HasSubstr("the Raft state of 10.0.0.2:7000 is rolled back or lost"),
+                    HasSubstr("run recover-metadata-quorum"), testing::Not(HasSubstr("remove")))));
+  }
+  ASSERT_OK(recover_quorum(0, {dead_node}));
+  EXPECT_OK(change_topology(0, RemoveNodes{{dead_node}}));
+}
+
+class InterruptedPromotionTest : public MetadataForkTest {
+ protected:
+  InterruptedPromotionTest() : MetadataForkTest(4) {}
+
+  static bool has_stored_promotion(const TestNode& node) {
+    constexpr size_t kHeaderSize = 8;
+    constexpr size_t kChecksumSize = 4;
+    const std::string contents(
+        *node.machine->get_disk().read_file(fmt::format("{}/raft", TestCluster::kDirectory)));
+    const Result<RaftRecord> record = deserialize<RaftRecord>(
+        contents.substr(kHeaderSize, contents.size() - kHeaderSize - kChecksumSize));
+    return std::ranges::any_of(record.value().state.entries, [](const raft::LogEntry& entry) {
+      return entry.configuration && entry.configuration->voters.size() == 4;
+    });
+  }
+};
+
+TEST_F(InterruptedPromotionTest, RemovalEndsTheWaitWithTheVoteOfTheSuccessor) {
+  ConsensusStatus status = cluster.get_consensus_status(nodes[0]);
+  std::erase(status.voters, status.leader.value());
+  ASSERT_EQ(status.voters.size(), 2);
+  TestNode& leader = cluster.get_node_by_id(*status.leader);
+  TestNode& follower = cluster.get_node_by_id(status.voters[0]);
+  const TopologyChange removal = RemoveNodes{{status.voters[1]}};
+  cluster.get_node_by_id(status.voters[1]).machine->cut_power();
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return has_stored_promotion(leader); }, 1min));
+  ASSERT_FALSE(has_stored_promotion(follower));
+  for (TestNode* node : {&leader, &follower}) node->machine->kill_process();
+  for (TestNode* node : {&leader, &follower}) TestCluster::start_node(*node);
+  for (TestNode* node : {&leader, &follower}) ASSERT_OK(cluster.wait_for_start(*node));
+  // The answer of the successor must not verify the leader.
+  EXPECT_EQ(get_error_code(cluster.change_schema(leader, make_keyspace("fork"))),
+            ErrorCode::unavailable);
+  EXPECT_OK(cluster.simulation.run_task(
+      *leader.machine, [&] { return leader.services[0]->change_topology(removal); }));
+  EXPECT_OK(cluster.change_schema(follower, make_keyspace("later")));
+}
+
 // A known issue.
 TEST_F(MetadataForkTest, RollbackAfterAnUnobservedReturnLosesAChange) {
   roll_back_after_unobserved_return();
@@ -517,6 +586,15 @@ INSTANTIATE_TEST_SUITE_P(ChangeCounts, DivergedNodeTest, testing::Values(0, 1, 1
 class FiveVoterForkTest : public MetadataForkTest {
  protected:
   FiveVoterForkTest() : MetadataForkTest(5) {}
+
+  // Only nodes 0 and 4 have the keyspace "acknowledged".
+  void roll_back_beside_two_down_voters() {
+    for (const size_t index : {2, 3}) nodes[index].machine->cut_power();
+    commit_and_roll_back();
+    for (const size_t index : {0, 4}) nodes[index].machine->cut_power();
+    restart_nodes({1, 2, 3});
+    cluster.simulation.run_for(5s);
+  }
 };
 
 TEST_F(FiveVoterForkTest, RolledBackVoterElectsNoLogThatEndsBeforeThatOfAWitness) {
@@ -536,11 +614,41 @@ TEST_F(FiveVoterForkTest, RolledBackVoterElectsNoLogThatEndsBeforeThatOfAWitness
   expect_one_log_with_keyspace("acknowledged");
 }
 
-TEST_F(FiveVoterForkTest, RemovalOfOneOfTwoDeadVotersEndsTheWaitOfTheOthers) {
-  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
+TEST_F(FiveVoterForkTest, RemovalOfOneOfTwoDownVotersReleasesNoRolledBackOne) {
+  const TopologyChange removal = RemoveNodes{{nodes[4].get_id()}};
+  roll_back_beside_two_down_voters();
+  EXPECT_EQ(get_error_code(change_topology(3, removal)), ErrorCode::timeout);
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(FiveVoterForkTest, LostDiskOfOneOfTwoDownVotersReleasesNoRolledBackOne) {
+  roll_back_beside_two_down_voters();
+  nodes[4].machine->get_disk().wipe_contents();
+  nodes[4].options.seeds = {nodes[1].get_address()};
+  TestCluster::start_node(nodes[4]);
+  cluster.simulation.run_for(20s);
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(FiveVoterForkTest, RecoveryAdmitsTheReplacementOfOneOfTwoDeadVoters) {
+  const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[4].get_id()};
+  roll_back_beside_two_down_voters();
+  TestNode& replacement = cluster.add_node();
+  replacement.options.replaced_address = nodes[4].get_address();
+  replacement.options.seeds = {nodes[1].get_address()};
+  TestCluster::start_node(replacement);
+  ASSERT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  ASSERT_OK(recover_quorum(2, lost_nodes));
+  EXPECT_OK(cluster.wait_for_start(replacement));
+}
+
+TEST_F(FiveVoterForkTest, RemovalOfBothDeadVotersEndsTheWaitOfTheOthers) {
+  const TopologyChange removal = RemoveNodes{{nodes[0].get_id(), nodes[1].get_id()}};
   for (TestNode& node : nodes) node.machine->cut_power();
   restart_nodes({2, 3, 4});
   ASSERT_EQ(get_error_code(create_keyspace(2, "first")), ErrorCode::unavailable);
+  EXPECT_THAT(list_problems(3), Contains(HasSubstr("name all of them in one remove-node")));
   ASSERT_OK(change_topology(3, removal));
   EXPECT_OK(create_keyspace(2, "first"));
   for (const size_t index : {2, 3, 4}) {
