@@ -112,10 +112,47 @@ Task<> DiskVerifier::run_verification() {
       } else {
         completion_.reset();
       }
-      if (context_.is_disk_verified() && !context_.first_unknown_table_id) break;
+      if (context_.is_disk_verified() && !context_.first_unknown_table_id) {
+        if (context_.provisionally_verified.is_empty()) break;
+        if (co_await wait_for_removal_outcome()) break;
+      }
     }
+    if (is_removal_cancelled()) co_await restrict_provisional_spans();
     co_await sleep_for(delay);
   }
+}
+
+Task<bool> DiskVerifier::wait_for_removal_outcome() {
+  const auto is_removed = [this](NodeId id) {
+    return context_.get_metadata()->get_node(id).state == cluster::MemberState::removed;
+  };
+  while (!is_removal_cancelled()) {
+    if (std::ranges::all_of(removing_replicas_, is_removed)) {
+      context_.provisionally_verified = {};
+      co_await publish_progress();
+      co_return true;
+    }
+    co_await context_.get_cluster().wait_for_epoch(context_.get_metadata()->get_epoch() + 1,
+                                                   kNoDeadline);
+  }
+  co_return false;
+}
+
+bool DiskVerifier::is_removal_cancelled() const {
+  return std::ranges::any_of(removing_replicas_, [this](NodeId id) {
+    return context_.get_metadata()->get_node(id).is_participant();
+  });
+}
+
+Task<> DiskVerifier::restrict_provisional_spans() {
+  const TableSpans provisional_spans = std::exchange(context_.provisionally_verified, {});
+  if (provisional_spans.is_empty()) co_return;
+  for (TableSpans* spans : {&context_.unverified, &context_.unwitnessed, &context_.unchecked}) {
+    spans->add_spans(provisional_spans);
+  }
+  wait_reason_ = describe_missing_replicas();
+  completion_.reset();
+  co_await context_.publish_restrictions();
 }
 
 // Call right after query_witnesses() has returned true.
@@ -126,10 +163,16 @@ Task<> DiskVerifier::update_restrictions() {
   if (accepts_missing_witnesses_ && !std::exchange(unverified, {}).is_empty()) {
     log_warning("serving without a complete verification: {}", wait_reason_);
   }
+  removing_replicas_.clear();
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (node.state == cluster::MemberState::removing) removing_replicas_.insert(node.id);
+  }
+  TableSpans provisional_spans = compute_provisional_spans();
   std::optional<TableId> first_unknown_table_id;
   if (!is_schema_complete()) first_unknown_table_id = metadata->get_schema().next_table_id;
   const std::set<NodeId> failed_sources = std::exchange(failed_pull_sources_, {});
   if (unverified == context_.unverified && failed_sources.empty() &&
+      provisional_spans == context_.provisionally_verified &&
       first_unknown_table_id == context_.first_unknown_table_id) {
     co_return;
   }
@@ -137,6 +180,7 @@ Task<> DiskVerifier::update_restrictions() {
   co_await handover_.request_handovers(list_replica_neighbors(*metadata), heard_peers_)
       .wait_until(get_monotonic_time() + kHandoverWaitTimeout);
   context_.unverified = std::move(unverified);
+  context_.provisionally_verified = std::move(provisional_spans);
   context_.first_unknown_table_id = first_unknown_table_id;
   for (const NodeId peer : failed_sources) context_.pending_pull_sources.erase(peer);
   co_await publish_progress();
@@ -373,6 +417,11 @@ bool DiskVerifier::is_rollback_harmless() const {
 
 bool DiskVerifier::is_span_verified(const ReplicatedSpan& part,
                                     const std::set<NodeId>& witnesses) const {
+  return is_span_verified(part, witnesses, context_.get_metadata()->get_topology());
+}
+
+bool DiskVerifier::is_span_verified(const ReplicatedSpan& part, const std::set<NodeId>& witnesses,
+                                    const cluster::Topology& topology) const {
   const auto is_heard = [&](NodeId peer) {
     const auto has_relayed = [&](NodeId relay) {
       return relayed_checks_.contains({peer, relay}) && witnesses.contains(relay) &&
@@ -399,10 +448,26 @@ bool DiskVerifier::is_span_verified(const ReplicatedSpan& part,
       std::ranges::all_of(holders, is_heard)) {
     return true;
   }
-  const auto metadata = context_.get_metadata();
   return !is_in_handover &&
-         cluster::intersects_quorums_of(metadata->get_topology(), *part.placement, part.span.last,
-                                        metadata->get_local_node_id(), is_heard);
+         cluster::intersects_quorums_of(topology, *part.placement, part.span.last,
+                                        context_.get_metadata()->get_local_node_id(), is_heard);
+}
+
+TableSpans DiskVerifier::compute_provisional_spans() const {
+  if (removing_replicas_.empty() || accepts_missing_witnesses_) return {};
+  const auto metadata = context_.get_metadata();
+  cluster::Topology topology = metadata->get_topology();
+  for (const NodeId id : removing_replicas_)
+    topology.nodes[id].state = cluster::MemberState::normal;
+  TableSpans spans;
+  for (ReplicatedSpan& part : list_replicated_spans(*metadata)) {
+    if (part.is_gained || part.dead_replicas.empty() || !is_span_verified(part, heard_peers_)) {
+      continue;
+    }
+    std::ranges::copy(part.dead_replicas, std::back_inserter(part.other_replicas));
+    if (!is_span_verified(part, heard_peers_, topology)) spans.add_span(part.table_id, part.span);
+  }
+  return spans;
 }
 
 TableSpans DiskVerifier::compute_unverified_spans(const std::set<NodeId>& witnesses) const {

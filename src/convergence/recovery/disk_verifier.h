@@ -29,6 +29,11 @@ class DiskVerifier {
 
  private:
   Task<> run_verification();
+  // Returns true when all `removing_replicas_` are removed, which verifies the provisional spans.
+  // Returns false after a cancellation.
+  Task<bool> wait_for_removal_outcome();
+  bool is_removal_cancelled() const;
+  Task<> restrict_provisional_spans();
   Task<> update_restrictions();
   // Whether the local schema has every table that an earlier process can have written to.
   bool is_schema_complete() const;
@@ -47,6 +52,10 @@ class DiskVerifier {
   // Whether no earlier process can have acknowledged a write that no recorded loss covers.
   bool is_rollback_harmless() const;
   bool is_span_verified(const ReplicatedSpan& part, const std::set<NodeId>& witnesses) const;
+  bool is_span_verified(const ReplicatedSpan& part, const std::set<NodeId>& witnesses,
+                        const cluster::Topology& topology) const;
+  // The verified spans that would be unverified if `removing_replicas_` were participants.
+  TableSpans compute_provisional_spans() const;
   TableSpans compute_unverified_spans(const std::set<NodeId>& witnesses) const;
   std::string describe_missing_replicas() const;
   Task<> publish_progress();
@@ -75,7 +84,8 @@ class DiskVerifier {
   // They stay in RecoveryContext::pending_pull_sources until the spans that they had verified are
   // restricted again.
   std::set<NodeId> failed_pull_sources_;
-  bool has_committed_schema_ = false;  // This process has caught up with the metadata log.
+  std::set<NodeId> removing_replicas_;  // As of the last update_restrictions().
+  bool has_committed_schema_ = false;   // This process has caught up with the metadata log.
   bool accepts_missing_witnesses_ = false;
   std::string wait_reason_ = "the witnesses have not answered yet";
   Event first_round_completion_;

@@ -165,7 +165,9 @@ void RecoveryContext::record_active_witnesses() {
     return;
   }
   state.active_witnesses = active_witnesses;
-  state.unverified_spans = unverified.get_spans();
+  TableSpans saved_spans = unverified;
+  saved_spans.add_spans(provisionally_verified);
+  state.unverified_spans = saved_spans.get_spans();
   state.verified_boot_id = state.boots.back().boot_id;
 }
 

@@ -94,6 +94,9 @@ class RecoveryContext {
   // `state` as of load_state(). Its witnesses are those of the earlier boots.
   RecoveryState initial_state;
   TableSpans unverified;
+  // Served only because a replica that has not been heard is being removed, which can be cancelled.
+  // They are saved as unverified.
+  TableSpans provisionally_verified;
   // The spans that stay unverified even when the witnesses that have answered complete their
   // replay.
   TableSpans unwitnessed;

@@ -9,6 +9,13 @@ void TableSpans::add_span(TableId table_id, TokenSpan span) {
   spans_[table_id].push_back(span);
 }
 
+void TableSpans::add_spans(const TableSpans& other) {
+  add_tables_from(other.first_whole_table_id_);
+  for (const auto& [table_id, spans] : other.spans_) {
+    for (const TokenSpan span : spans) add_span(table_id, span);
+  }
+}
+
 void TableSpans::add_tables_from(TableId first_table_id) {
   first_whole_table_id_ = std::min(first_whole_table_id_, first_table_id);
 }

@@ -17,6 +17,7 @@ class TableSpans {
 
   // Loss::kAllTables adds every token of every table.
   void add_span(TableId table_id, TokenSpan span);
+  void add_spans(const TableSpans& other);
   // Adds every token of the tables from `first_table_id` on.
   void add_tables_from(TableId first_table_id);
 

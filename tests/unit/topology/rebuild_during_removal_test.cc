@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "replication/catch_up/catch_up_service.h"
 #include "unit/topology/safety_fixture.h"
 
@@ -139,6 +141,77 @@ TEST_F(RebuildDuringRemovalTest, DamagedCursorFileMarksTheDeadNode) {
   start_node(kDamagedNode);
   wait_for_recovery(kDamagedNode);
   EXPECT_TRUE(has_marked_dead_node(kDamagedNode));
+}
+
+// Only the dead node has the last writes, and knows that the damaged one is rolled back.
+class RollbackDuringRemovalTest : public RebuildDuringRemovalTest {
+ protected:
+  void SetUp() override {
+    RebuildDuringRemovalTest::SetUp();
+    write_all_keys(1, kDamagedNode);
+    stop_node(kIntactNode);
+    simulation_.run_for(20s);
+    const auto old_disk = machines_[kDamagedNode]->get_disk().take_snapshot();
+    write_all_keys(2, kDeadNode);
+    simulation_.run_for(5s);
+    machines_[kDeadNode]->cut_power();
+    machines_[kDamagedNode]->cut_power();
+    machines_[kDamagedNode]->get_disk().restore_snapshot(old_disk);
+    start_node(kIntactNode);
+    start_node(kDamagedNode);
+    simulation_.run_for(20s);
+  }
+
+  void expect_reads_to_wait_for_dead_node() {
+    EXPECT_THAT(first_cores_[kDamagedNode]->recovery->get_status().wait_reason,
+                HasSubstr("10.0.0.7:7000 is down"));
+    EXPECT_EQ(count_failed_reads(kDamagedNode, ConsistencyLevel::quorum, 2), kKeyCount);
+    start_node(kDeadNode);
+    for (const size_t index : {kDeadNode, kDamagedNode, kIntactNode}) wait_for_recovery(index);
+    EXPECT_EQ(count_failed_reads(kDamagedNode, ConsistencyLevel::quorum, 2), 0);
+  }
+};
+
+TEST_F(RollbackDuringRemovalTest, CancellationResumesTheVerification) {
+  start_stalled_replacement();
+  wait_for_recovery(kDamagedNode);
+  wait_for_recovery(kIntactNode);
+  cancel_replacement();
+  expect_reads_to_wait_for_dead_node();
+}
+
+TEST_F(RollbackDuringRemovalTest, RestartsBeforeTheCancellationVerifyNoDisk) {
+  start_stalled_replacement();
+  machines_[kReplacement]->cut_power();
+  for (const size_t index : {kDamagedNode, kIntactNode}) {
+    simulation_.run_for(20s);
+    stop_node(index);
+    start_node(index);
+    wait_for_recovery(index);
+  }
+  cancel_replacement();
+  expect_reads_to_wait_for_dead_node();
+}
+
+TEST_F(RollbackDuringRemovalTest, CompletedReplacementEndsTheVerification) {
+  start_replacement(kDeadNode);
+  wait_for_recovery(kReplacement);
+  wait_for_transition();
+  simulation_.run_for(5s);
+  for (const size_t index : {kReplacement, kDamagedNode}) stop_node(index);
+  start_node(kDamagedNode);
+  wait_for_recovery(kDamagedNode);
+}
+
+// A known issue: the replacement copies only from replicas that serve reads.
+TEST_F(RollbackDuringRemovalTest, KnownIssueReadBeforeTheCancellationMissesAWrite) {
+  start_stalled_replacement();
+  machines_[kReplacement]->cut_power();
+  simulation_.run_for(20s);
+  const Result<std::string> partition = read_partition(kDamagedNode, 0, ConsistencyLevel::quorum);
+  cancel_replacement();
+  const bool is_stale = partition && *partition == make_partition(0, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
 }  // namespace
