@@ -65,7 +65,8 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
           "accept-data-loss on this node",
           format_node_addresses(replica_.get_topology(), missing_nodes),
           format_uuid(get_local_node().host_id),
-          has_data ? "remove them, or" : "or are empty nodes in the same wait,"));
+          has_data ? "remove them through a node that has completed its start, if there is one, or"
+                   : "or are empty nodes in the same wait,"));
       co_await sleep_for(kRetryDelay);
     } else if (!owns_identity()) {
       co_await publish_claim(std::move(probe.peers));

@@ -53,7 +53,8 @@ struct Coordinator::Components {
       co_return metrics.report_failure(
           {ErrorCode::unavailable,
            "the table waits until a quorum of each of its ranges has saved its last schema change; "
-           "start or remove the replicas that are down",
+           "start the replicas that are down, or remove or replace them and wait until that "
+           "topology change ends",
            {.required = 1}});
     }
     co_return co_await start_request();

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/node_storage.h"
 #include "cluster/schema_lease.h"
@@ -380,6 +381,33 @@ TEST_F(RemovalBarrierTest, TableIsHeldAcrossARestartUntilEveryQuorumHasItsRedefi
   restart_nodes({&get_node(0), &get_node(1)});
   EXPECT_FALSE(is_table_held(get_node(1)));
   EXPECT_TRUE(cluster_->wait_until([&] { return !is_table_held(get_node(0)); }, 10s));
+}
+
+// A known issue: the replica may only be isolated, and a cancellation would keep it.
+TEST_F(RemovalBarrierTest, KnownIssueTableIsHeldUntilTheRemovalOfItsReplicaEnds) {
+  CreateKeyspace keyspace = make_keyspace("features");
+  keyspace.replication = {
+      ReplicationStrategy::network_topology, 0, {{"datacenter1", 3}, {"datacenter2", 1}}};
+  start_cluster(5, keyspace, 3);
+  const TestNode& replica = get_node(4);
+  const RemoveNodes removal{{replica.get_id()}};
+  replica.machine->get_disk().get_options().write_error_probability = 1;
+  expect_timeout(make_redefinition(), replica);
+  replica.machine->cut_power();
+  const auto change_topology = [&](const TopologyChange& change) {
+    return cluster_->simulation.run_task(
+        *get_node(0).machine, [&] { return get_node(0).services[0]->change_topology(change); });
+  };
+  const auto wait_for_release = [&] {
+    return cluster_->wait_until([&] { return !is_table_held(get_node(0)); }, 20s);
+  };
+  ASSERT_OK(change_topology(removal));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_release()), "wait_for_release");
+  while (get_node(0).get_metadata().get_topology().is_moving_data()) {
+    ASSERT_OK(change_topology(
+        AdvanceTransition{get_node(0).get_metadata().get_topology().transition->stage_epoch}));
+  }
+  EXPECT_TRUE(wait_for_release());
 }
 
 TEST_F(RemovalBarrierTest, DropIsRefusedWhileANodeMayRunTheFirstRelease) {

@@ -1,5 +1,8 @@
 // Topology changes beside nodes that change or reuse an address.
 
+#include <gtest/gtest-spi.h>
+
+#include "cluster/start_progress.h"
 #include "unit/topology/safety_fixture.h"
 
 namespace widecore::replication {
@@ -34,6 +37,30 @@ TEST_F(ReusedAddressTest, RemovalReleasesAMovedNodeThatWaitsForTheDeadOne) {
   ASSERT_FALSE(is_serving(3));
   ASSERT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
   wait_for_recovery(3);
+  EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
+}
+
+// A known issue: only a node that has completed its start accepts remove-node.
+TEST_F(ReusedAddressTest, KnownIssueRemovalNeedsAForcedStartIfAllSurvivorsHaveMoved) {
+  start_cluster({1, 1, 1, 1});
+  write_all_keys(1);
+  simulation_.run_for(10s);
+  const NodeId dead_id = get_node_id(2);
+  for (const size_t index : {0, 1, 2, 3}) stop_node(index);
+  for (const size_t index : {0, 1, 3}) {
+    simulation_.swap_addresses(*machines_[index], simulation_.add_machine());
+  }
+  for (const size_t index : {0, 1, 3}) start_node(index);
+  simulation_.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving(0) || is_serving(1) || is_serving(3)),
+                          "is_serving");
+  cluster::StartProgress& progress = first_cores_[0]->cluster->get_start_progress();
+  EXPECT_THAT(progress.get_wait_reason(),
+              testing::HasSubstr("remove them through a node that has completed its start"));
+  ASSERT_TRUE(progress.force_takeover());
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(0); }, 1min));
+  ASSERT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
+  for (const size_t index : {0, 1, 3}) wait_for_recovery(index);
   EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
 }
 
