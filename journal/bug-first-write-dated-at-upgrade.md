@@ -11,5 +11,6 @@
 **Cost.** Such a table refuses a snapshot older than `gc_grace_seconds`, even if its first write was recent.
 
 **Open.** A table that the earlier release had purged until it was empty has no record. Recording all tables would refuse restores into those that were truncated for that purpose before the upgrade.
+Nor has a table with a hold, since a record would refuse the remaining snapshots of its restore. `RestoreAfterUpgradeTest.KnownIssue*` are expected failures for both.
 
 **Test.** `PurgeBetweenSnapshotsTest.DeletionBeforeTheUpgradeReturnsNoPurgedRow`.

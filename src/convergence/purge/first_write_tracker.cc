@@ -30,7 +30,9 @@ void FirstWriteTracker::record_new_tables(const Schema& old_schema, const Schema
 
 Task<> FirstWriteTracker::collect_first_write_times(const PurgeState& state, const Schema& schema,
                                                     PurgeState& addition) {
-  const WallSeconds min_write_time = state.get_min_write_time();
+  // Data of any age may have been copied from an earlier release, which sends no first writes.
+  const WallSeconds min_write_time =
+      schema.feature_level < kFirstWriteFeatureLevel ? 0 : state.get_min_write_time();
   std::vector<TableId> table_ids = list_table_ids(schema);
   std::erase_if(table_ids, [&](TableId id) {
     return state.find_first_write_time(id) || state.has_hold_time(id);

@@ -15,6 +15,9 @@ class Store;
 
 namespace widecore::convergence {
 
+// From this Schema::feature_level on, all nodes track first writes.
+inline constexpr uint16_t kFirstWriteFeatureLevel = 4;
+
 // Finds PurgeState::find_first_write_time() for the tables that this node stores. A purged
 // tombstone leaves no trace in the store, so a restore needs that record. It runs on core 0.
 class FirstWriteTracker {
@@ -31,7 +34,7 @@ class FirstWriteTracker {
   Task<> collect_first_write_times(const PurgeState& state, const Schema& schema,
                                    PurgeState& addition);
 
-  // For the state of an earlier release, which tracked no writes: the stored ones may have any age.
+  // For the data of an earlier release, which tracked no writes: the stored ones may have any age.
   Task<> add_untracked_tables(PurgeState& state);
 
  private:

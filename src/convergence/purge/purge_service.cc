@@ -183,6 +183,10 @@ Task<> PurgeService::start_service() {
   });
   cores_[0].cluster->add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
     if (&old_metadata.get_schema() == &metadata.get_schema()) return;
+    if (old_metadata.get_schema().feature_level < kFirstWriteFeatureLevel &&
+        metadata.get_schema().feature_level >= kFirstWriteFeatureLevel) {
+      spawn(record_untracked_tables());
+    }
     first_writes_.record_new_tables(old_metadata.get_schema(), metadata.get_schema(),
                                     subtract_saturating(clock_.get_seconds(), options_.margin));
     PurgeState addition =
@@ -594,6 +598,13 @@ Task<> PurgeService::merge_with_retries(PurgeState addition) {
   while (!cores_[0].gate->is_state_known() || !co_await merge_state(addition)) {
     co_await sleep_for(kRecoveryRetryInterval);
   }
+}
+
+// A node that joined during the upgrade has the data of an earlier release without its state file.
+Task<> PurgeService::record_untracked_tables() {
+  PurgeState state = get_state();
+  co_await first_writes_.add_untracked_tables(state);
+  co_await merge_with_retries(std::move(state));
 }
 
 Task<Result<>> PurgeService::record_erasure() {

@@ -156,6 +156,7 @@ class PurgeService {
   Task<Result<PurgeState>> fetch_state(NodeId node, PurgeStateRequest request = {});
   Task<Result<>> merge_state(PurgeState addition);
   Task<> merge_with_retries(PurgeState addition);
+  Task<> record_untracked_tables();
   Task<> recover_state();
   Task<> learn_reset();
   double measure_horizon_age() const;
