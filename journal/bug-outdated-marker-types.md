@@ -14,7 +14,7 @@ An `EXECUTE` that leaves a renamed field undefined is treated alike. No value th
 |---|---|
 | Always Unprepared | The driver would repeat a batch without end |
 | Reset the connection's count of `PREPARE`s | Each outdated request would also interrupt the valid ones |
-| Unprepared for a batch with an undefined renamed field | An application that keeps sending those would prolong the refusal of explicit nulls. And a `RENAME` needs all replicas |
+| Unprepared for a batch with an undefined renamed field | An application that keeps sending those would prolong the refusal of explicit nulls. A [later fix](bug-batch-keeps-earlier-field-name.md) avoids that |
 
 **Cost.** One more `PREPARE` before each such Invalid.
 

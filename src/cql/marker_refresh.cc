@@ -133,9 +133,8 @@ Result<> MarkerRefresh::check_nodejs_values(const PreparedStatement& statement,
   Result<> status = check_has_all_fields(markers, values, kRemedy, statement.earlier_marker_types,
                                          is_batch_entry && may_be_outdated(statement, values));
   if (status) return status;
-  // The current types can give the error about a renamed field too. Each Unprepared for such a
-  // batch would extend `repetition_deadline_`, until which an explicit null is refused.
-  if (is_batch_entry && check_has_all_fields(markers, values, kRemedy)) return status;
+  // Only a repeated batch gets the error about a null, so the driver has just loaded the types.
+  if (check_has_all_fields(markers, values, kRemedy, statement.earlier_marker_types)) return status;
   const uint64_t hash = compute_hash(statement.id, hash_entry_values(values));
   if (refreshed_value_hashes_.erase(hash) != 0) return status;
   if (refreshed_value_hashes_.size() == kMaxEntryHashCount) {
@@ -143,11 +142,14 @@ Result<> MarkerRefresh::check_nodejs_values(const PreparedStatement& statement,
     return status;
   }
   refreshed_value_hashes_.insert(hash);
+  is_unprepared_batch_invalid_ = is_batch_entry;
   return make_refresh_error();
 }
 
 void MarkerRefresh::record_unprepared_batch(const protocol::BatchRequest& batch) {
   if (driver_ != Driver::nodejs) return;
+  // Its repetition stores nothing, so it must not extend the refusal of explicit nulls.
+  if (std::exchange(is_unprepared_batch_invalid_, false)) return;
   if (get_cached_time() >= repetition_deadline_) unprepared_entry_hashes_.clear();
   repetition_deadline_ = get_cached_time() + kMaxRepetitionDelay;
   for (const protocol::BatchEntry& entry : batch.entries) {

@@ -55,6 +55,8 @@ class MarkerRefresh {
   // Outdated values that got Unprepared. Their repetition is Invalid, which ends a driver's
   // retries.
   std::set<uint64_t> refreshed_value_hashes_;
+  // The batch of the next record_unprepared_batch() has such a value.
+  bool is_unprepared_batch_invalid_ = false;
   std::map<std::string, Progress, std::less<>> progress_by_statement_id_;
 };
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cql/statement_id.h"
 #include "unit/cql/query_fixture.h"
 
@@ -73,6 +75,43 @@ TEST_F(OutdatedMarkerTest, EqualValuesFailOnlyOnce) {
   load_earlier_type();
   EXPECT_EQ(write_point(1, /*is_batch=*/false), ErrorCode::invalid_argument);
   EXPECT_EQ(write_point(1, /*is_batch=*/false), std::nullopt);
+}
+
+// A node has missed the RENAME, and has given the driver the earlier field name. The driver finds
+// no value under that name.
+class OutdatedFieldNameTest : public OutdatedMarkerTest {
+ protected:
+  static constexpr int32_t kNullSize = -1;
+  static constexpr int32_t kUndefinedSize = -2;
+
+  void SetUp() override {
+    OutdatedMarkerTest::SetUp();
+    execute_statements({"ALTER TYPE point RENAME x TO w"});
+    ASSERT_EQ(write_point(0, /*is_batch=*/false), std::nullopt);
+  }
+
+  std::optional<ErrorCode> send_batch(int32_t renamed_field_size) {
+    const std::string id = prepare_statement(kUpdate).statement_id;
+    const std::string value = encode_integer(renamed_field_size) + encode_integer(kNullSize);
+    protocol::BatchRequest batch;
+    batch.entries.push_back({true, id, {Value(value)}});
+    const std::string null_value = encode_integer(kNullSize) + encode_integer(kNullSize);
+    batch.entries.push_back({true, id, {Value(null_value)}});
+    return get_error_code(send_request(batch));
+  }
+};
+
+TEST_F(OutdatedFieldNameTest, BatchLoadsTheCurrentNameAndDelaysNoExplicitNull) {
+  EXPECT_EQ(send_batch(kUndefinedSize), ErrorCode::unprepared);
+  EXPECT_EQ(send_batch(kUndefinedSize), ErrorCode::invalid_argument);
+  EXPECT_EQ(select_rows("SELECT v FROM t"), "{'w': 0, 'y': 0}");
+  EXPECT_EQ(send_batch(kNullSize), std::nullopt);
+}
+
+// A known issue: `useUndefinedAsUnset: false` encodes the undefined field like an explicit null.
+TEST_F(OutdatedFieldNameTest, KnownIssueUndefinedFieldThatIsSentAsNullIsStored) {
+  const bool is_stored = !send_batch(kNullSize);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stored), "is_stored");
 }
 
 }  // namespace
