@@ -13,4 +13,5 @@ The check of a single mutation is unchanged, because a drop there leaves a batch
 So it can after a raise or a restore, since the recorded horizon is the greatest of a node's ranges. Dropping every batch that a round has passed was rejected by reasoning:
 rounds of 0.1.0 also pass batches that have begun.
 
-**Tests.** `BatchPurgeTest.RecordOnAReturningDiskResurrectsNothingAfterTheGracePeriodIsRaised`. Expected failure: `KnownIssueRecordWithOldTimestampsOnAReturningDiskResurrectsRows`.
+**Tests.** `BatchPurgeTest.RecordOnAReturningDiskResurrectsNothingAfterTheGracePeriodIsRaised`. Expected failures: `KnownIssueRecordWithOldTimestampsOnAReturningDiskResurrectsRows` and
+`KnownIssueInterruptedReplayStaysPartialAfterTheGracePeriodIsLowered`.

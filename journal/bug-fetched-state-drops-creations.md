@@ -12,4 +12,4 @@
 
 **What remains.** A node has no entry for a creation that it learned only from such a state, as when it joins through an earlier release. That release has not recorded the timestamp.
 
-**Test.** `FetchedCreationsTest.StateWithoutCreationsAdmitsNoDelayedStatement`.
+**Test.** `FetchedCreationsTest.StateWithoutCreationsAdmitsNoDelayedStatement`. Expected failure: `KnownIssueNodeThatJoinsWithoutCreationsAdmitsADelayedStatement`.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/start_progress.h"
 #include "test_cluster.h"
@@ -156,6 +157,37 @@ TEST_F(AddressChangeTest, RemovalOfADeadNodeEndsTheWaitOfAMovedVoter) {
   EXPECT_OK(cluster.simulation.run_task(
       *survivor.machine, [&] { return survivor.services[0]->change_topology(removal); }));
   EXPECT_OK(cluster.wait_for_start(node));
+}
+
+// A known issue: the wait ends at the check of the removal, not at its commit.
+TEST_F(AddressChangeTest, KnownIssueInterruptedRemovalEndsTheWaitOfAMovedVoter) {
+  TestNode& unreachable = cluster.nodes[0];
+  TestNode& survivor = cluster.nodes[1];
+  TestNode& copy = cluster.add_node();
+  copy.machine->get_disk().restore_snapshot(node.machine->get_disk().take_snapshot());
+  for (const TestNode* isolated : {&unreachable, &node}) {
+    for (const TestNode* other : {&survivor, &copy}) {
+      cluster.simulation.partition_machines(*isolated->machine, *other->machine);
+    }
+  }
+  cluster.simulation.run_for(10s);
+  TestCluster::start_node(copy);
+  cluster.simulation.run_for(20s);
+  ASSERT_FALSE(copy.start_result);
+  const TopologyChange removal = RemoveNodes{{unreachable.get_id()}};
+  survivor.machine->spawn_task(
+      [&]() -> Task<> { std::ignore = co_await survivor.services[0]->change_topology(removal); });
+  // This is after the check of the removal, and before any election.
+  cluster.simulation.run_for(500ms);
+  survivor.machine->cut_power();
+  cluster.simulation.run_for(20s);
+  TestCluster::start_node(survivor);
+  const bool is_copy_serving = cluster.wait_for_start(copy).has_value();
+  ASSERT_OK(cluster.wait_for_start(survivor));
+  ASSERT_TRUE(survivor.get_metadata().get_node(unreachable.get_id()).is_participant());
+  // The original still forms a quorum.
+  ASSERT_OK(cluster.change_schema(node, make_keyspace("original")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_copy_serving), "is_copy_serving");
 }
 
 TEST_F(AddressChangeTest, AllNodesCrashAndMoveWhileOneLosesItsDisk) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/node_storage.h"
 #include "runtime/unix_time.h"
@@ -45,6 +46,32 @@ TEST(FetchedCreationsTest, StateWithoutCreationsAdmitsNoDelayedStatement) {
     EXPECT_THAT(delayed.error().message, testing::HasSubstr("delayed or repeated"));
   }
   EXPECT_OK(change_schema(DropTable{table}, 0s));
+}
+
+// A known issue: a node fetches the creations only as a part of the whole state.
+TEST(FetchedCreationsTest, KnownIssueNodeThatJoinsWithoutCreationsAdmitsADelayedStatement) {
+  TestCluster cluster(1, 3);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  const auto change_schema = [&](TestNode& node, const SchemaChange& change, Duration delay) {
+    return cluster.simulation.run_task(*node.machine, [&] {
+      return node.services[0]->change_schema(
+          change, {}, {.client_timestamp = get_wall_microseconds() - to_microseconds(delay)});
+    });
+  };
+  ASSERT_OK(change_schema(cluster.nodes[0], make_keyspace("first"), 0s));
+  ASSERT_OK(change_schema(cluster.nodes[0], make_table("first", "users"), 0s));
+  const SchemaChange drop = DropTable{{"first", "users"}};
+  ASSERT_FALSE(change_schema(cluster.nodes[0], drop, 10min));
+  cluster.simulation.run_for(5s);
+  for (const TestNode& node : cluster.nodes) {
+    ASSERT_OK(cluster.simulation.run_task(*node.machine, remove_stored_creations));
+    node.machine->cut_power();
+  }
+  ASSERT_TRUE(cluster.start_all_nodes());
+  TestNode& new_node = cluster.add_node();
+  ASSERT_TRUE(cluster.start_all_nodes());
+  const bool is_dropped = change_schema(new_node, drop, 10min).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_dropped), "is_dropped");
 }
 
 }  // namespace

@@ -425,6 +425,22 @@ TEST_F(BatchPurgeTest, LaterRoundsCompleteTheBatchesOfADiskThatHasReturned) {
   EXPECT_EQ(count_partial_batches(), 0);
 }
 
+// A known issue: a replay cannot tell whether an earlier process has begun its batch.
+TEST_F(BatchPurgeTest, KnownIssueInterruptedReplayStaysPartialAfterTheGracePeriodIsLowered) {
+  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 180"));
+  fail_settling({1, 2, 3, 4});
+  hide_records_during([&] { restart_stopped_nodes(70s); });
+  // The next settling of node 0 could complete the batch.
+  fail_settling({0});
+  ASSERT_NO_FATAL_FAILURE(interrupt_replay());
+  simulation_.run_for(5s);
+  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 0"));
+  restart_stopped_nodes();
+  ASSERT_GE(count_discarded_mutations(), kPartitionCount);
+  const int partial_batch_count = count_partial_batches();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(partial_batch_count, 0), "partial_batch_count");
+}
+
 TEST_F(BatchPurgeTest, FailedSettlingHoldsBackTheRoundsInProgress) {
   run_rounds_across_disk_return(0s);
   EXPECT_EQ(count_partial_batches(), 0);
