@@ -19,8 +19,11 @@ loss, appended to `recovery_state` without a new version.
 and waiting for the operator would stop the ordinary recovery of such disks, whose replays the fence refuses.
 
 **Failed attempt at that.** Each repair mark stored the end of the records that were lost rather than refused, and `recovery_state` the log positions after the last verified boot without such a rebuild. A later loss for all replicas made the disk wait for the operator.
-That kept the writes. But in one of 500 simulated seeds with rollbacks, which had a backlog quota of 0, the recovery of an old disk then waited for the operator too, so the change was withdrawn. Probably the copy was taken during an earlier such rebuild, so that its old records counted as later ones.
-A fix must advance the positions when it finds a round that began after the copy.
+That kept the writes. But in one of 500 simulated seeds with rollbacks, which had a backlog quota of 0, the recovery of an old disk then waited for the operator too, so the change was withdrawn. The copy was from the boot that had rebuilt an earlier copy, so its old records counted as later ones.
+
+**Second failed attempt.** The positions advanced after every verified boot, and `recovery_state` kept the rounds that the disk had been found to lack. Only the loss for a new round took the positions. That solved the case above, but one of 1,500 seeds still waited.
+Its copy was from a boot that had stored writes and was killed before its verification. At its return it dropped their backlog for all replicas, again under a quota of 0.
+An old disk that returns, acknowledges writes unverified, and restarts has the same state. So this approach needs the operator there, which the simulator counts as a failed recovery.
 
 **Cost.** After log damage that includes undelivered records, or a backlog that was dropped for all replicas, the rebuild first reads and compares the span. A node that has also lost a purged tombstone then waits for the operator.
 During that wait, a peer that restarts cannot copy the dropped writes, and waits too.
