@@ -276,3 +276,7 @@ script's `find_failure`; the unchanged program passes each failing seed. 54 fail
 | `lower_replication_factor_copies_nothing` | 994 |
 | `last_copies_are_discarded` | 1,035 |
 | `replanned_write_is_denied` | 2,699 |
+
+## The timeout of a seed
+
+A seed that needs 47 s of CPU time with sanitizers exceeded its limit of 120 s of wall time on an overloaded machine. The limit now counts CPU time: a seed has one thread and never blocks, so a hang still reaches it.

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,7 +16,8 @@
 namespace widecore::simulation {
 namespace {
 
-constexpr unsigned kSeedTimeoutSeconds = 120;
+// A seed never blocks, so its CPU time shows a hang, whatever the machine's load.
+constexpr itimerval kSeedCpuTimeout{.it_value = {.tv_sec = 120}};
 constexpr int kViolationStatus = 3;
 
 struct RunOptions {
@@ -66,7 +68,7 @@ pid_t start_seed_process(uint64_t seed, const RunOptions& options, Totals& total
   const pid_t process = fork();
   WIDECORE_ASSERT(process >= 0, "fork: errno={}", errno);
   if (process > 0) return process;
-  alarm(kSeedTimeoutSeconds);
+  setitimer(ITIMER_PROF, &kSeedCpuTimeout, nullptr);
   const int status = run_seed(seed, options, totals);
   std::fflush(stdout);
   _exit(status);
