@@ -38,6 +38,11 @@ void restore_literal_digits(const Expression& expression, Term& operand) {
   }
 }
 
+std::unexpected<Error> make_operator_error(const Expression& expression) {
+  return make_invalid_error("the operator {} is not supported for the types in {:.80}",
+                            expression.text, format_selector(expression));
+}
+
 }  // namespace
 
 Result<Term> TermCompiler::compile_operand(const Expression& expression,
@@ -71,16 +76,15 @@ Result<Term> TermCompiler::compile_operation(const Expression& expression,
     symbol = '*';
     operands.push_back({.kind = Term::Kind::constant, .constant = "\xff", .type = {tinyint}});
   } else {
+    // Only a native kind is a complete type, and no operator accepts another one.
+    if (!operands[0].type.is_native()) return make_operator_error(expression);
     if (last.kind == ExpressionKind::bind_marker) expected_kind = left_kind;
     if (left_kind == timestamp || left_kind == date) expected_kind = duration;
     ASSIGN_OR_RETURN(operands.emplace_back(), compile_operand(last, expected_kind));
   }
   const std::optional<TypeKind> kind =
       find_operation_type(symbol, left_kind, operands[1].type.kind);
-  if (!kind) {
-    return make_invalid_error("the operator {} is not supported for the types in {:.80}",
-                              expression.text, format_selector(expression));
-  }
+  if (!kind) return make_operator_error(expression);
   for (size_t index = 0; kind == decimal && index < expression.operands.size(); ++index) {
     restore_literal_digits(expression.operands[index], operands[index]);
   }
