@@ -26,6 +26,12 @@ uint64_t hash_range(PositionRange range, Tombstone tombstone, uint64_t key_hash)
   return mix_tombstone(compute_hash(range.end, compute_hash(range.start, key_hash)), tombstone);
 }
 
+// Whether `header` adds nothing to that of the previous part of its partition.
+bool is_repeated_header(const PartitionHeader& header, const PartitionHeader& previous) {
+  return header.tombstone == previous.tombstone &&
+         (header.static_cells.empty() || header.static_cells == previous.static_cells);
+}
+
 }  // namespace
 
 Task<FragmentSet> FragmentSet::build(ChunkData partitions, uint64_t seed) {
@@ -57,7 +63,8 @@ void FragmentSet::add_fragments(uint32_t partition_index, uint64_t seed) {
   if (previous == nullptr) trailing_range_index_.reset();
   if (!view.header.is_empty()) {
     const Bytes header(partition.data.data(), view.entries.data());
-    if (previous == nullptr || !previous->data.view().starts_with(header)) {
+    if (previous == nullptr ||
+        !is_repeated_header(view.header, parse_partition(previous->data).header)) {
       fragments_.push_back(
           {compute_hash(header, ~key_hash), partition_index, FragmentKind::header});
     }

@@ -1,4 +1,5 @@
 #include "convergence/repair/data_chunk.h"
+#include "convergence/repair/fragment_set.h"
 #include "model/merge.h"
 #include "unit/repair/repair_fixture.h"
 
@@ -165,6 +166,36 @@ TEST_P(StaticValueRepairTest, ChunksHaveItOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, StaticValueRepairTest, testing::Values(30'000, 100'000, 300'000));
+
+class DeletedPartitionRepairTest : public RepairFixture {};
+
+// The initiator of a repair and its peers read with different limits.
+TEST_F(DeletedPartitionRepairTest, AllPartsHaveOneHeaderFragment) {
+  constexpr size_t kSingleCoreNode = 2;
+  configuration_.purge_margin_s = 24h * 365 * 100;
+  start_cluster();
+  std::vector<Change> changes = {{.kind = Change::Kind::partition_deletion, .liveness = {1, 1}},
+                                 {.liveness = {2}, .value = "static"}};
+  for (uint16_t index = 0; index < 300; ++index) {
+    changes.push_back({.position = make_row_position(1, index),
+                       .liveness = {2},
+                       .value = std::string(3000, 'v')});
+  }
+  write_to_store(kSingleCoreNode, "key", storage::encode_changes(changes));
+  const convergence::ChunkBounds bounds{.table_id = table_id_};
+  const PurgeHooks hooks;
+  auto chunk = run_on_node(kSingleCoreNode, 0, [&](server::CoreServices& node) {
+    return load_chunk(*node.store, hooks, bounds, 2_MiB, storage::LostSpanPolicy::fail, 64_MiB);
+  });
+  ASSERT_OK(chunk);
+  ASSERT_GT(chunk->partitions.size(), 1);
+  const auto fragment_set = run_on_node(kSingleCoreNode, 0, [&](server::CoreServices&) {
+    return convergence::FragmentSet::build(std::move(chunk->partitions), 1);
+  });
+  EXPECT_EQ(std::ranges::count(fragment_set.get_fragments(), convergence::FragmentKind::header,
+                               &convergence::Fragment::kind),
+            1);
+}
 
 }  // namespace
 }  // namespace widecore::replication
