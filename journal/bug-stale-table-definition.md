@@ -39,3 +39,8 @@ applied in part; all other requests get Unprepared as before. The text counts to
 
 **Open.** If the remainder names a renamed column, it is invalid, and the applied part cannot be undone. The batch also fails if the outcome of a refused part is unknown.
 `PreparedBatchAlterTest.KnownIssueBatchThatNamesARenamedColumnIsAppliedInPart` is an expected failure.
+
+An independent model that tested recent fixes found another case: a Node.js batch that binds a user type which was once altered. 10 of 33,500 such batches failed during 190 changes
+of `default_time_to_live`, and none of 26,000 on 0.2.0. The marker digest includes the table's version, so `MarkerRefresh` answers Unprepared to the remainder.
+No fix was tried: that check prevents the loss of a renamed field, and an exception to it needs its own review.
+`PreparedBatchAlterTest.KnownIssueNodejsBatchWithAnAlteredTypeIsAppliedInPart` is an expected failure.

@@ -5,6 +5,7 @@
 #include "cluster/cluster_service.h"
 #include "cluster/metadata_state.h"
 #include "cql/query_processor.h"
+#include "protocol/error.h"
 #include "protocol/handshake.h"
 #include "runtime/unix_time.h"
 #include "server/admin/health.h"
@@ -311,6 +312,72 @@ TEST_F(PreparedBatchAlterTest, KnownIssueBatchThatNamesARenamedColumnIsAppliedIn
   const auto error_code = get_error_code(execute_prepared(id));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ErrorCode::replica_failure), "error_code");
   EXPECT_EQ(count_rows_after_healing("SELECT kept FROM simulation.t WHERE renamed = 1"), 0U);
+  expect_one_append();
+}
+
+// Sends `frame`, and returns the message of its response.
+Task<Result<ByteBuffer>> exchange_frame(Socket& socket, ByteBuffer frame) {
+  const MonotonicTime deadline = get_monotonic_time() + 20s;
+  protocol::append_frame_copy(socket.get_output(), 0, frame);
+  if (!co_await socket.wait_for_input(protocol::kFrameHeaderSize, deadline)) {
+    co_return make_error(ErrorCode::connection_failed, "no response");
+  }
+  const protocol::FrameHeader header = protocol::decode_frame_header(socket.get_input());
+  const size_t frame_size = protocol::kFrameHeaderSize + header.body_size;
+  if (!co_await socket.wait_for_input(frame_size, deadline)) {
+    co_return make_error(ErrorCode::connection_failed, "no response");
+  }
+  const Bytes body = socket.get_input().substr(protocol::kFrameHeaderSize, header.body_size);
+  ByteBuffer message(protocol::split_frame_body(header, body).value().message);
+  socket.consume_input(frame_size);
+  if (header.opcode != protocol::Opcode::error) co_return message;
+  co_return std::unexpected(protocol::decode_error(message));
+}
+
+// A known issue: MarkerRefresh answers Unprepared to the remainder of the batch.
+TEST_F(PreparedBatchAlterTest, KnownIssueNodejsBatchWithAnAlteredTypeIsAppliedInPart) {
+  for (const std::string_view text :
+       {"CREATE TYPE simulation.u (x int)", "ALTER TABLE simulation.t ADD v frozen<u>",
+        "ALTER TYPE simulation.u ADD y int"}) {
+    ASSERT_OK(execute_query(0, text));
+  }
+  std::optional<Socket> socket;
+  simulation.run_task(client, [&]() -> Task<> {
+    socket.emplace((co_await connect_to({cluster.get_machine(0).get_address(), 9042}, {})).value());
+  });
+  const auto send_frame = [&](ByteBuffer frame) {
+    return simulation.run_task(client, [&] { return exchange_frame(*socket, std::move(frame)); });
+  };
+  ByteBuffer startup;
+  protocol::append_startup_frame(startup, 0, {.driver_name = "Apache Cassandra Node.js Driver"});
+  EXPECT_OK(send_frame(std::move(startup)));
+  const auto send_prepare = [&](std::string_view text) {
+    const ByteBuffer prepared = send_frame(make_frame(protocol::PrepareRequest{text})).value();
+    ByteReader reader(prepared);
+    protocol::read_int(reader);
+    return std::string(protocol::read_string(reader));
+  };
+  constexpr std::string_view kInsert = "INSERT INTO simulation.t (id, v) VALUES (1, ?)";
+  const std::string ids[] = {send_prepare(kInsert), send_prepare(kAppend)};
+  protocol::BatchRequest batch;
+  batch.type = protocol::BatchType::unlogged;
+  batch.consistency = ConsistencyLevel::quorum;
+  batch.entries.push_back({true, ids[0], {protocol::Value()}});
+  for (int refresh_count = 0; refresh_count < 2; ++refresh_count) {
+    EXPECT_EQ(get_error_code(send_frame(make_frame(batch))), ErrorCode::unprepared);
+    send_prepare(kInsert);
+  }
+  EXPECT_OK(send_frame(make_frame(batch)));
+  batch.entries.push_back({true, ids[1], {}});
+  change_schema_during_pause({&kSetDefaultTtl, 1});
+  const Result<ByteBuffer> reply = send_frame(make_frame(batch));
+  if (!reply) EXPECT_THAT(reply.error().message, testing::HasSubstr("prepared statement"));
+  const auto error_code = get_error_code(reply);
+  simulation.run_task(client, [&]() -> Task<> {
+    socket.reset();
+    co_return;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ErrorCode::replica_failure), "error_code");
   expect_one_append();
 }
 
