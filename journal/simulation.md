@@ -279,4 +279,4 @@ script's `find_failure`; the unchanged program passes each failing seed. 54 fail
 
 ## The timeout of a seed
 
-A seed that needs 47 s of CPU time with sanitizers exceeded its limit of 120 s of wall time on an overloaded machine. The limit now counts CPU time: a seed has one thread and never blocks, so a hang still reaches it.
+A seed that needs 47 s of CPU time with sanitizers exceeded its limit of 120 s of wall time on an overloaded machine. The limit now counts CPU time: a seed has one thread and never blocks, so a hang still reaches it. After a review by an independent model, 900 s of wall time still end a blocked process.

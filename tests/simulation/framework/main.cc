@@ -16,8 +16,9 @@
 namespace widecore::simulation {
 namespace {
 
-// A seed never blocks, so its CPU time shows a hang, whatever the machine's load.
+// Simulated code never blocks, so its CPU time shows a hang, whatever the machine's load.
 constexpr itimerval kSeedCpuTimeout{.it_value = {.tv_sec = 120}};
+constexpr unsigned kBlockedSeedTimeoutSeconds = 900;  // As in a deadlock of a sanitizer.
 constexpr int kViolationStatus = 3;
 
 struct RunOptions {
@@ -68,6 +69,7 @@ pid_t start_seed_process(uint64_t seed, const RunOptions& options, Totals& total
   const pid_t process = fork();
   WIDECORE_ASSERT(process >= 0, "fork: errno={}", errno);
   if (process > 0) return process;
+  alarm(kBlockedSeedTimeoutSeconds);
   setitimer(ITIMER_PROF, &kSeedCpuTimeout, nullptr);
   const int status = run_seed(seed, options, totals);
   std::fflush(stdout);
