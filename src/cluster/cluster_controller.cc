@@ -29,20 +29,30 @@ bool is_removal_refusal(const Error& error) {
 }
 
 // A removal ends the wait only if it covers all awaited voters, and a majority can vote for it.
+// It can also need an empty node, whose admission waits for the voters. A replacement does not.
 std::string format_voter_wait_advice(RaftDriver& raft, const MetadataState& state) {
   const size_t awaited_count = raft.get_witnesses().get_awaited_nodes().size();
   std::set<NodeId> damaged_voters = raft.get_witnesses().get_nodes_with_lost_state();
   if (raft.has_lost_state()) damaged_voters.insert(raft.get_local_node_id());
+  const std::set<NodeId>& empty_nodes = raft.get_witnesses().get_lost_nodes();
   std::string advice = "if the missing voters will not return, ";
   if (!damaged_voters.empty()) {
     advice = fmt::format("the Raft state of {} is rolled back or lost; {}",
                          format_node_addresses(*state.topology, damaged_voters), advice);
   } else if (2 * awaited_count < state.voters.size() &&
+             (awaited_count == 1 || empty_nodes.empty()) &&
              (!state.topology->transition || state.topology->is_moving_data())) {
-    advice += awaited_count == 1 ? "remove or replace them" : "name all of them in one remove-node";
+    if (awaited_count == 1) {
+      advice += empty_nodes.empty() ? "remove or replace them" : "replace them";
+    } else {
+      advice += "name all of them in one remove-node unless they are a quorum of a range";
+    }
     advice += ", and if that fails, ";
   }
-  return advice + "run recover-metadata-quorum";
+  advice += "run recover-metadata-quorum";
+  if (empty_nodes.empty()) return advice;
+  return fmt::format("{}, whose --lost-nodes must also name {}, unless admitted by then", advice,
+                     format_node_addresses(*state.topology, empty_nodes));
 }
 
 }  // namespace

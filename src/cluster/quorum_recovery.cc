@@ -27,6 +27,12 @@ Task<Result<>> pause_member(const NodeInfo& node, bool is_lost, NodeId requester
     const Error& error = response.error();
     if (error.code == ErrorCode::conflict) co_return std::unexpected(error);
     if (is_lost) co_return Result<>();
+    if (error.code == ErrorCode::not_ready) {
+      co_return make_error(ErrorCode::unavailable,
+                           "host id {} is not ready for a recovery; upgrade it if it runs an "
+                           "earlier release, or retry if it is starting: {}",
+                           format_uuid(node.host_id), error.message);
+    }
     co_return make_error(ErrorCode::unavailable,
                          "host id {} does not answer; start it, or name it as a lost node: {}",
                          format_uuid(node.host_id), error.message);

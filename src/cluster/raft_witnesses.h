@@ -25,6 +25,7 @@ class RaftWitnesses {
   const std::set<NodeId>& get_awaited_nodes() const { return awaited_nodes_; }
   // The Raft state of `node` will not return, so nothing waits for it.
   void mark_node_lost(NodeId node) { lost_nodes_.insert(node); }
+  const std::set<NodeId>& get_lost_nodes() const { return lost_nodes_; }
   // The greatest version in the answers so far.
   uint64_t get_witnessed_version() const { return witnessed_version_; }
   // Whether fetch_witnessed_version() would return if `removed_nodes` were no participants.

@@ -220,6 +220,29 @@ def test_first_release_refuses_a_drop_in_a_mixed_cluster(tmp_path: Path) -> None
         assert_promise(is_refused(old_session, "DROP TABLE records"), "the DROP was executed")
 
 
+def test_quorum_recovery_requests_the_upgrade_of_an_old_member(tmp_path: Path) -> None:
+    with run_release_cluster("0.2.0", tmp_path, ClusterOptions(5, 1, "128M")) as cluster:
+        upgraded_node, old_node, *lost_nodes = cluster.nodes
+        upgrade_node(cluster, upgraded_node)
+        wait_until(
+            lambda: upgraded_node.sum_metric("widecore_metadata_group_complete") == 1,
+            "all nodes are voters",
+        )
+        for node in lost_nodes:
+            node.send_signal(signal.SIGKILL)
+        addresses = ",".join(node.address for node in lost_nodes)
+        command = ["admin", "--host", upgraded_node.address, "recover-metadata-quorum"]
+        command += ["--lost-nodes", addresses]
+        wait_until(
+            lambda: "upgrade it" in run_widecore(*command, check=False).stderr,
+            "the recovery requests an upgrade",
+        )
+        upgrade_node(cluster, old_node)
+        wait_until(
+            lambda: run_widecore(*command, check=False).returncode == 0, "the recovery succeeds"
+        )
+
+
 def test_erasure_reports_a_dropped_column_in_a_snapshot_of_the_first_release(
     tmp_path: Path,
 ) -> None:

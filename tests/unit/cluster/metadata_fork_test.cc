@@ -631,6 +631,22 @@ TEST_F(FiveVoterForkTest, LostDiskOfOneOfTwoDownVotersReleasesNoRolledBackOne) {
   expect_one_log_with_keyspace("acknowledged");
 }
 
+TEST_F(FiveVoterForkTest, StatusRecommendsNoRemovalBesideAnEmptyVoter) {
+  const NodeId empty_node = nodes[3].get_id();
+  const NodeId dead_node = nodes[4].get_id();
+  for (TestNode& node : nodes) node.machine->cut_power();
+  restart_nodes({0, 1, 2});
+  nodes[3].machine->get_disk().wipe_contents();
+  nodes[3].options.seeds = {nodes[0].get_address()};
+  TestCluster::start_node(nodes[3]);
+  cluster.simulation.run_for(20s);
+  EXPECT_THAT(list_problems(0),
+              Contains(testing::AllOf(HasSubstr("will not return, replace them"),
+                                      HasSubstr("--lost-nodes must also name 10.0.0.4:7000"))));
+  EXPECT_EQ(get_error_code(recover_quorum(0, {dead_node})), ErrorCode::unavailable);
+  EXPECT_OK(recover_quorum(0, {empty_node, dead_node}));
+}
+
 TEST_F(FiveVoterForkTest, RecoveryAdmitsTheReplacementOfOneOfTwoDeadVoters) {
   const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[4].get_id()};
   roll_back_beside_two_down_voters();
@@ -648,7 +664,8 @@ TEST_F(FiveVoterForkTest, RemovalOfBothDeadVotersEndsTheWaitOfTheOthers) {
   for (TestNode& node : nodes) node.machine->cut_power();
   restart_nodes({2, 3, 4});
   ASSERT_EQ(get_error_code(create_keyspace(2, "first")), ErrorCode::unavailable);
-  EXPECT_THAT(list_problems(3), Contains(HasSubstr("name all of them in one remove-node")));
+  EXPECT_THAT(list_problems(3),
+              Contains(HasSubstr("name all of them in one remove-node unless they are a quorum")));
   ASSERT_OK(change_topology(3, removal));
   EXPECT_OK(create_keyspace(2, "first"));
   for (const size_t index : {2, 3, 4}) {

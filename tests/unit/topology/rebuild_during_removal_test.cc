@@ -214,5 +214,35 @@ TEST_F(RollbackDuringRemovalTest, KnownIssueReadBeforeTheCancellationMissesAWrit
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
 }
 
+using RestartDuringRemovalTest = SafetyFixture;
+
+// Provisional spans are saved as unverified, so a continuous witness does not verify them.
+TEST_F(RestartDuringRemovalTest, KnownIssueSecondRestartWaitsForTheOtherDatacenter) {
+  // Node 6 is no replica. It stays up, so that three nodes reach each other.
+  locations_.resize(3, {"east", "rack1"});
+  locations_.resize(6, {"west", "rack1"});
+  locations_.resize(7, {"north", "rack1"});
+  replication_ = make_settings(3, 3);
+  start_cluster(std::vector<uint32_t>(locations_.size(), 1));
+  write_all_keys(1, 0);
+  machines_[2]->cut_power();
+  simulation_.run_for(20s);
+  const size_t replacement = start_replacement(2);
+  simulation_.partition_machines(*machines_[replacement], *machines_[1]);
+  ASSERT_TRUE(simulation_.run_until([&] { return get_topology().is_moving_data(); }, 1min));
+  machines_[replacement]->cut_power();
+  for (const size_t index : {0, 1, 3, 4, 5, 6}) machines_[index]->cut_power();
+  for (const size_t index : {0, 1, 3, 4, 5, 6}) start_node(index);
+  simulation_.run_for(20s);
+  ASSERT_EQ(count_failed_reads(0, ConsistencyLevel::local_quorum, 1), 0);
+  for (const size_t index : {3, 4, 5}) machines_[index]->cut_power();
+  simulation_.run_for(5s);
+  stop_node(1);
+  start_node(1);
+  simulation_.run_for(20s);
+  const int failure_count = count_failed_reads(0, ConsistencyLevel::local_quorum, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
 }  // namespace
 }  // namespace widecore::replication
