@@ -88,6 +88,10 @@ Duration subtract_monotonic_time(Duration time) {
   return time - get_monotonic_time().time_since_epoch();
 }
 
+bool supports_clock_request(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
+  return rpc.get_peer(endpoint, rpc::Lane::control).get_protocol_version() >= 4;
+}
+
 // A node of an earlier release reports its confirmed time in whole seconds, and not during a
 // topology change.
 Task<Result<PeerOffsets>> measure_legacy_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
@@ -102,8 +106,7 @@ Task<Result<PeerOffsets>> measure_legacy_peer(rpc::RpcService& rpc, rpc::Endpoin
 Task<Result<PeerOffsets>> measure_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
   const Result<ClockReading> reading = co_await call_peer<ClockRequest>(rpc, endpoint);
   if (!reading) {
-    const auto version = rpc.get_peer(endpoint, rpc::Lane::control).get_protocol_version();
-    if (version >= 4 || reading.error().code == ErrorCode::timeout) {
+    if (supports_clock_request(rpc, endpoint) || reading.error().code == ErrorCode::timeout) {
       co_return std::unexpected(reading.error());
     }
     co_return co_await measure_legacy_peer(rpc, endpoint);
@@ -243,8 +246,10 @@ Task<bool> ClusterClock::measure_peers() {
   }
   std::vector<Task<Result<PeerOffsets>>> calls;
   calls.reserve(peers.size());
+  std::vector<rpc::Endpoint> endpoints;
   for (const NodeId peer : peers) {
-    calls.push_back(measure_peer(rpc_, cluster_.get_metadata()->get_node(peer).get_endpoint()));
+    endpoints.push_back(cluster_.get_metadata()->get_node(peer).get_endpoint());
+    calls.push_back(measure_peer(rpc_, endpoints.back()));
   }
   const std::vector<Result<PeerOffsets>> outcomes = co_await when_all(std::move(calls));
   // The selection changes while an isolated node marks its peers down.
@@ -265,9 +270,11 @@ Task<bool> ClusterClock::measure_peers() {
     const Duration time = get_monotonic_time().time_since_epoch() + *confirmed_offset;
     confirmed_clock_.restore_state({time, time});
   }
-  // Without a peer's confirmed time the wall clock is trusted, unless an unreachable peer may have
-  // one.
-  if (confirmed_offset || std::ranges::all_of(outcomes, &Result<PeerOffsets>::has_value)) {
+  // Without a peer's confirmed time the wall clock is trusted, unless a peer may have one: an
+  // unreachable one, or one of an earlier release, whose purge probe has then failed.
+  const auto is_upgraded = [&](rpc::Endpoint peer) { return supports_clock_request(rpc_, peer); };
+  if (confirmed_offset || (std::ranges::all_of(outcomes, &Result<PeerOffsets>::has_value) &&
+                           std::ranges::all_of(endpoints, is_upgraded))) {
     has_confirmed_time_ = true;
   }
   if (confirmed_offset) {
