@@ -7,7 +7,7 @@
 **Cause.** A loss is recorded when its rebuild runs.
 
 **Fix.** The check also asks each node for its lost spans that have no other replica. They count as later than every restore, as their record will.
-With other replicas, the rebuild either starts by itself, or waits for a node that is down, which fails the check anyway.
+A loss of all of several replicas is [not yet counted](bug-restore-complete-while-all-replicas-wait.md).
 
 **Rejected.** Failing the check during any rebuild: most have an intact source, and can take hours.
 

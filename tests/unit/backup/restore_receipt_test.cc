@@ -145,6 +145,31 @@ TEST_F(TwoReplicaReceiptTest, OnlyTheLossOfAllReplicasInvalidatesARestore) {
   EXPECT_EQ(get_command_error(0, "check-restore", {{"keyspace", "other"}}), "");
 }
 
+// A known issue: a node reports no pending loss of a span that has another replica.
+TEST_F(TwoReplicaReceiptTest, KnownIssuePendingLossOfAllReplicasLeavesARestoreComplete) {
+  simulation_.run_for(6min);  // Until a purge round has run.
+  const std::vector<size_t> indexes = find_remote_replicas();
+  for (const size_t index : indexes) {
+    cluster_.get_machine(index).cut_power();
+    SimulatedDisk& disk = cluster_.get_machine(index).get_disk();
+    for (const std::string& path : disk.list_files("/data")) {
+      if (path.starts_with("/data/core")) disk.remove_file(path);
+    }
+  }
+  cluster_.start_all_nodes();
+  for (const size_t index : indexes) {
+    ASSERT_TRUE(simulation_.run_until([&] { return cluster_.is_serving(index); }, 2min));
+  }
+  simulation_.run_for(20s);
+  const std::string error = get_command_error(0, "check-restore");
+  ASSERT_FALSE(cluster_.has_recovered(indexes[0]) || cluster_.has_recovered(indexes[1]));
+  // The first command accepts the loss, but its repair fails beside the other recovering replica.
+  for (const size_t index : indexes) std::ignore = run_command(index, "accept-data-loss");
+  for (const size_t index : indexes) start_node(index);
+  ASSERT_LT(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error, ""), "error");
+}
+
 // A known issue: a source that has not verified its disk reports a total loss.
 TEST_F(TwoReplicaReceiptTest, KnownIssueRebuildFromUnverifiedReplicasInvalidatesARestore) {
   for (const size_t index : {0, 2, 3, 4}) cluster_.get_machine(index).kill_process();

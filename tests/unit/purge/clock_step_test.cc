@@ -1,4 +1,6 @@
 // Steps of the wall clock, and pauses, on whole nodes.
+#include <gtest/gtest-spi.h>
+
 #include "client/session.h"
 #include "cql/query_processor.h"
 #include "purge_fixture.h"
@@ -201,6 +203,28 @@ TEST(ConfirmedClockTest, AcceptsOnlyASmallForwardStepThatLasts) {
         EXPECT_TRUE(clock.needs_confirmation());
       },
       200h);
+}
+
+// A known issue: the state lacks the highest reading of the confirmation period.
+TEST(ConfirmedClockTest, KnownIssueRestartAcceptsABriefBackwardStep) {
+  Simulation simulation{1};
+  SimulatedMachine& machine = simulation.add_machine();
+  int64_t lag_seconds = 0;
+  simulation.run_task(
+      machine,
+      [&]() -> Task<> {
+        ConfirmedClock clock(/*max_trusted_step=*/90min);
+        co_await sleep_for(ConfirmedClock::kConfirmationPeriod - 1min);
+        machine.set_clock_skew(-2h);
+        ConfirmedClock restarted_clock(/*max_trusted_step=*/90min);
+        restarted_clock.restore_state(clock.get_state());
+        co_await sleep_for(2min);
+        EXPECT_EQ(get_wall_seconds() - restarted_clock.get_seconds(), 0U);
+        machine.set_clock_skew(0h);
+        lag_seconds = get_wall_seconds() - restarted_clock.get_seconds();
+      },
+      100h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lag_seconds, 0), "7200");
 }
 
 TEST(ConfirmedClockTest, AcceptsOnlyABackwardStepThatLasts) {
