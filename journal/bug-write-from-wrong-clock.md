@@ -27,8 +27,8 @@ The commit log limits a stamp to the confirmed time plus the margin, which cover
 
 ## Cost
 
-Four small calls per node every 30 s, and a few comparisons per write. While a majority steps by more than the margin, writes are refused until the next
-comparison, about a second. A tie at first made both sides refuse, so one wrong clock stopped the correct nodes during an upgrade, in which old peers did not count.
+Four small calls per node every 30 s, and a few comparisons per write. While a majority steps by more than the margin, writes were refused until the next
+comparison, about a second; now they [wait for it](bug-step-of-all-clocks-refuses-writes.md). A tie at first made both sides refuse, so one wrong clock stopped the correct nodes during an upgrade, in which old peers did not count.
 Their clocks are now [read too](bug-fast-clock-ignores-old-peers.md), and the clocks that have left the last agreed time lose a tie. The confirmed time cannot break the tie, for the last reason above, so a node that starts in a tie still refuses.
 
 A node that starts and reaches no peer [dates no write](bug-isolated-start-with-slow-clock.md).

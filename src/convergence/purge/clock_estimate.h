@@ -34,6 +34,8 @@ struct ClockEstimate {
   std::optional<Duration> confirmed_offset;  // Of the ConfirmedClock; absent at the start.
   // The cluster has other members, and they have not verified the clock of this process.
   bool needs_peer_clock = false;
+  // The local clock has stepped, and the peers may still refuse writes with its new time.
+  bool is_comparing_step = false;
 };
 
 }  // namespace widecore::convergence

@@ -19,6 +19,8 @@ constexpr size_t kMaxAcceptedOffsetCount = 16;
 // This also bounds the error of a reading.
 constexpr Duration kCallTimeout = 500ms;
 constexpr Duration kStepCheckInterval = 1s;
+constexpr Duration kSteppedPeerPollInterval = 20ms;
+constexpr Duration kStepComparisonTimeout = 1s;
 constexpr Duration kSavePollInterval = 10ms;
 constexpr Duration kMinStep = 250ms;
 constexpr Duration kMaxMeasurementInterval = 30s;
@@ -147,6 +149,7 @@ Task<Result<>> ClusterClock::load_state(WallSeconds min_write_time) {
         ClockReading reading{get_wall_time().time_since_epoch()};
         reading.is_verified =
             !needs_peer_clock_ && estimate_.is_current_offset(measure_wall_offset());
+        if (!reading.is_verified && has_uncompared_step()) step_detected_.notify_all();
         if (has_confirmed_time_) {
           reading.confirmed_time =
               get_monotonic_time().time_since_epoch() + confirmed_clock_.get_offset();
@@ -177,6 +180,7 @@ WallSeconds ClusterClock::get_median_seconds() {
 
 Task<> ClusterClock::reset_offsets() {
   confirmed_clock_.reset_offsets();
+  compared_offset_ = measure_wall_offset();
   has_confirmed_time_ = true;
   peer_offsets_.clear();
   accepted_offsets_.clear();
@@ -217,6 +221,30 @@ Task<> ClusterClock::accept_missing_peers() {
   return publish_estimate();
 }
 
+Task<> ClusterClock::wait_for_step_comparison() {
+  const MonotonicTime deadline = get_monotonic_time() + kStepComparisonTimeout;
+  while (has_uncompared_step()) {
+    step_detected_.notify_all();
+    if (!co_await comparison_finished_.wait_until(deadline)) break;
+  }
+}
+
+bool ClusterClock::has_uncompared_step() const {
+  return std::chrono::abs(measure_wall_offset() - compared_offset_) > kMinStep;
+}
+
+Task<> ClusterClock::wait_for_stepped_peers() {
+  const auto is_comparing = [&](const auto& entry) {
+    return agrees_with_local_clock(entry.second) && !is_peer_verified_.at(entry.first);
+  };
+  const MonotonicTime deadline = get_monotonic_time() + kStepComparisonTimeout;
+  while (estimate_.is_current_offset(local_offset_) &&
+         std::ranges::any_of(peer_offsets_, is_comparing) && get_monotonic_time() < deadline) {
+    co_await sleep_for(kSteppedPeerPollInterval);
+    co_await measure_peers();
+  }
+}
+
 Task<> ClusterClock::run_measurement_loop() {
   const Duration interval = std::min(margin_ / 2, kMaxMeasurementInterval);
   bool are_all_measured = false;
@@ -225,12 +253,20 @@ Task<> ClusterClock::run_measurement_loop() {
     if (!is_saving_) spawn(save_state());
     const MonotonicTime end_time = get_monotonic_time() + interval;
     for (bool is_due = false; !is_due;) {
-      co_await sleep_for(kStepCheckInterval);
+      co_await step_detected_.wait_for(kStepCheckInterval);
       is_due = get_monotonic_time() >= end_time;
       if (is_due || !are_all_measured || needs_peer_clock_ || !has_confirmed_time_ ||
-          !estimate_.is_current_offset(local_offset_) ||
-          std::chrono::abs(measure_wall_offset() - local_offset_) > kMinStep) {
+          !estimate_.is_current_offset(local_offset_) || has_uncompared_step()) {
+        const Duration offset = measure_wall_offset();
+        is_comparing_step_ = has_uncompared_step() && !estimate_.is_current_offset(offset);
         are_all_measured = co_await measure_peers();
+        if (is_comparing_step_) {
+          co_await wait_for_stepped_peers();
+          is_comparing_step_ = false;
+          co_await publish_estimate();
+        }
+        compared_offset_ = offset;
+        comparison_finished_.notify_all();
       }
     }
   }
@@ -368,7 +404,7 @@ Task<> ClusterClock::publish_estimate() {
   // A slow local clock must not lower the stamps of the writes that other nodes coordinate.
   Duration confirmed_offset =
       confirmed_clock_.get_state().confirmed_time - get_monotonic_time().time_since_epoch();
-  estimate_ = {.margin = margin_};
+  estimate_ = {.margin = margin_, .is_comparing_step = is_comparing_step_};
   if (!peer_offsets_.empty()) {
     if (needs_peer_clock_ && can_verify_local_clock()) needs_peer_clock_ = false;
     estimate_.majority = compute_majority();

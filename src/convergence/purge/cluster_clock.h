@@ -10,6 +10,7 @@
 #include "model/cell.h"
 #include "rpc/rpc_service.h"
 #include "runtime/confirmed_clock.h"
+#include "runtime/synchronization.h"
 
 namespace widecore::convergence {
 
@@ -55,9 +56,14 @@ class ClusterClock {
   Task<> measure_first_peer(NodeId peer);
   // Lets the node date writes although no peer has verified its clock.
   Task<> accept_missing_peers();
+  // If the local clock has stepped, starts its comparison at once, and waits up to a second for it.
+  Task<> wait_for_step_comparison();
 
  private:
   Task<> run_measurement_loop();
+  bool has_uncompared_step() const;
+  // Repeats the measurement until the peers that have the local clock's time accept writes with it.
+  Task<> wait_for_stepped_peers();
   // Returns false if one of the peers has never answered, and should be asked again soon.
   Task<bool> measure_peers();
   void record_reading(NodeId peer, const PeerOffsets& offsets);
@@ -85,6 +91,11 @@ class ClusterClock {
   bool has_confirmed_time_ = false;
   bool needs_peer_clock_ = true;
   bool is_saving_ = false;
+  bool is_comparing_step_ = false;
+  // The wall clock's offset at the start of the last finished comparison.
+  Duration compared_offset_ = measure_wall_offset();
+  ConditionVariable step_detected_;
+  ConditionVariable comparison_finished_;
   // The last reading of each wall clock, minus the local monotonic clock.
   Duration local_offset_{};
   std::map<NodeId, Duration> peer_offsets_;

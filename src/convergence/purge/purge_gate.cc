@@ -89,13 +89,21 @@ Result<> PurgeGate::check_local_clock() const {
                       "the admin command accept-data-loss");
   }
   // The second reading rules out a pause of the process during the first.
-  if (clock_estimate_.is_current_offset(measure_wall_offset()) ||
-      clock_estimate_.is_current_offset(measure_wall_offset())) [[likely]]
+  if (!clock_estimate_.is_comparing_step &&
+      (clock_estimate_.is_current_offset(measure_wall_offset()) ||
+       clock_estimate_.is_current_offset(measure_wall_offset()))) [[likely]]
     return {};
   return make_error(ErrorCode::not_ready,
                     "the purge fence refuses writes that this node dates: its clock, at Unix time "
                     "{}, is not within purge_margin_s={} of a majority of the nodes",
                     get_wall_seconds(), clock_estimate_.margin / 1s);
+}
+
+Task<bool> PurgeGate::verify_wall_offset(Duration wall_offset) const {
+  if (wait_for_step_comparison_) co_await wait_for_step_comparison_();
+  co_return !needs_peer_clock() && clock_estimate_.majority &&
+      clock_estimate_.is_current_offset(wall_offset) &&
+      clock_estimate_.is_current_offset(measure_wall_offset());
 }
 
 bool PurgeGate::has_future_hold(const PurgeState& state) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -42,6 +43,7 @@ class PurgeGate final : public replication::PurgeHooks {
   WallSeconds get_max_creation_time() const override;
   Duration get_clock_correction() const override;
   Result<> check_local_clock() const override;
+  Task<bool> verify_wall_offset(Duration wall_offset) const override;
   bool needs_peer_clock() const { return clock_estimate_.needs_peer_clock; }
   // Whether `state` has a hold that is dated more than the margin ahead of the local clock.
   bool has_future_hold(const PurgeState& state) const;
@@ -66,6 +68,9 @@ class PurgeGate final : public replication::PurgeHooks {
   void install_state(std::optional<PurgeState> state);
   void install_schema(const Schema& schema);
   void install_clock_estimate(const ClockEstimate& estimate) { clock_estimate_ = estimate; }
+  void set_step_waiter(std::function<Task<>()> waiter) {
+    wait_for_step_comparison_ = std::move(waiter);
+  }
 
  private:
   struct Table {
@@ -81,6 +86,7 @@ class PurgeGate final : public replication::PurgeHooks {
   bool is_state_known_ = true;
   PurgeState state_;
   ClockEstimate clock_estimate_;
+  std::function<Task<>()> wait_for_step_comparison_;
   std::vector<Table> tables_;  // Sorted by id.
   std::shared_ptr<const PurgeGate> frozen_gate_;
   Counter& refused_mutations_ =

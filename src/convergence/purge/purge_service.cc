@@ -176,6 +176,8 @@ Task<> PurgeService::start_service() {
   co_await run_on_all_cores([this] {
     const PurgeCore& core = cores_[get_core_id()];
     core.gate->install_schema(core.cluster->get_metadata()->get_schema());
+    core.gate->set_step_waiter(
+        [this] { return run_on_core(0, [this] { return clock_.wait_for_step_comparison(); }); });
     core.cluster->add_metadata_listener(
         [&core](const auto& /*old_metadata*/, const auto& metadata) {
           core.gate->install_schema(metadata.get_schema());

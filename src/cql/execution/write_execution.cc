@@ -10,6 +10,7 @@
 #include "cql/execution/mutation_set.h"
 #include "model/merge.h"
 #include "replication/coordinator.h"
+#include "runtime/confirmed_clock.h"
 
 namespace widecore::cql {
 namespace {
@@ -59,6 +60,8 @@ class WriteSet {
   bool is_blind(const ModificationPlan& plan) const {
     return !plan.needs_current_lists && bound_values_.get_legacy_values().empty();
   }
+  // If false, only add_statement() can succeed.
+  bool has_verified_time() const { return clock_status_.has_value(); }
   // Requires is_blind(plan).
   Result<> add_blind_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
   Task<Result<>> add_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
@@ -113,7 +116,9 @@ class WriteSet {
   ValueArena arena_;
   const WriteTime time_;
   ListSegmentGenerator list_segments_{time_.assigned_timestamp};
-  const Result<> clock_status_ = services_.coordinator.get_purge_hooks().check_local_clock();
+  Result<> clock_status_ = services_.coordinator.get_purge_hooks().check_local_clock();
+  // Of the clock that gave `time_`, which may step again while the write waits.
+  const Duration refused_wall_offset_ = clock_status_ ? Duration() : measure_wall_offset();
   EvaluationContext context_;
   BoundValues bound_values_;
   ConsistencyLevel consistency_;
@@ -193,6 +198,10 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   co_await yield_if_needed();
   if (applied_tables_ != nullptr && std::ranges::count(*applied_tables_, plan.table->uuid) != 0)
     co_return Result<>();
+  if (!has_verified_time()) [[unlikely]] {
+    const replication::PurgeHooks& hooks = services_.coordinator.get_purge_hooks();
+    if (co_await hooks.verify_wall_offset(refused_wall_offset_)) clock_status_ = {};
+  }
   if (is_blind(plan)) co_return add_blind_statement(plan, replica_map);
   BoundModification modification = make_modification(plan);
   CO_RETURN_IF_ERROR(bind_modification(plan, modification));
@@ -307,7 +316,7 @@ Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& cl
   writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
-  if (!writes.is_blind(plan)) {
+  if (!writes.is_blind(plan) || !writes.has_verified_time()) {
     CO_RETURN_IF_ERROR(co_await writes.add_statement(plan, replica_map));
   } else {
     CO_RETURN_IF_ERROR(writes.add_blind_statement(plan, replica_map));

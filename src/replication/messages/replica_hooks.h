@@ -3,6 +3,7 @@
 #include "base/serialization.h"
 #include "model/partition_cleanup.h"
 #include "model/token.h"
+#include "runtime/task.h"
 
 // The decisions that recovery and tombstone purging make for a core's replica. The functions run on
 // that core, for every request, and must be cheap.
@@ -67,6 +68,12 @@ class PurgeHooks {
   virtual std::chrono::nanoseconds get_clock_correction() const { return {}; }
   // Errors: not_ready: the local clock is too far from the other nodes' to date a write.
   virtual Result<> check_local_clock() const { return {}; }
+  // Call after check_local_clock() has failed at `wall_offset` from the monotonic clock. Waits
+  // until a recent step has been compared with the peers, and returns whether that offset may date
+  // a write.
+  virtual Task<bool> verify_wall_offset(std::chrono::nanoseconds /*wall_offset*/) const {
+    co_return false;
+  }
   // Replicas may differ in tombstones and expired cells from before this time, so repair does not
   // write them back.
   virtual WallSeconds get_purge_horizon(TableId /*table_id*/, Token /*token*/) const { return 0; }

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "convergence/recovery/recovery_service.h"
+#include "cql/query_processor.h"
 #include "purge_fixture.h"
 #include "runtime/unix_time.h"
 #include "server/admin/admin_command.h"
@@ -91,6 +92,40 @@ TEST_F(WrongClockTest, WriteRightAfterAStepIsStoredNowhere) {
     simulation.run_for(10s);
     EXPECT_THAT(select_values("a"), IsEmpty());
   }
+}
+
+// Correct clocks step like this when suspended virtual machines resume.
+TEST_F(WrongClockTest, StepOfAllClocksFailsNoWrite) {
+  const std::string batch = fmt::format(
+      "BEGIN BATCH {}; INSERT INTO t (k, c, v) VALUES ('b', 0, 'live'); APPLY BATCH", kInsert);
+  write_to_all(batch);
+  for (int step_count = 0; step_count < 60; ++step_count) {
+    clock_offset += 1h;
+    for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, 0s);
+    ASSERT_OK(execute_query(step_count % kNodeCount, step_count % 2 == 0 ? kInsert : batch,
+                            ConsistencyLevel::all))
+        << step_count;
+    simulation.run_for(730ms);
+  }
+}
+
+// Only the comparison of node 1 waits for a timeout, so node 0 has the new time long before it.
+TEST_F(WrongClockTest, WritesWaitUntilTheReplicasHaveComparedTheirSteppedClocks) {
+  simulation.partition_machines(cluster.get_machine(1), cluster.get_machine(2));
+  for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, 1h);
+  const auto insert_row = [](CoreServices& services, Duration delay) -> Task<Result<>> {
+    co_await sleep_for(delay);
+    cql::Session session{.keyspace = "ks"};
+    cql::Response response;
+    const protocol::QueryRequest request{kInsert, {.consistency = ConsistencyLevel::all}};
+    co_return co_await services.query_processor->execute_request(session, request, response);
+  };
+  const std::vector<Result<>> outcomes = run_on_node(0, [&](CoreServices& services) {
+    std::vector<Task<Result<>>> writes;
+    for (const Duration delay : {0ms, 200ms}) writes.push_back(insert_row(services, delay));
+    return when_all(std::move(writes));
+  });
+  for (const Result<>& outcome : outcomes) EXPECT_OK(outcome);
 }
 
 TEST_F(WrongClockTest, ClockThatStepsLosesATie) {
