@@ -10,7 +10,6 @@
 
 **Cost.** Until then it asks its peers every second, and saves no `clock_state`.
 
-**Open.** A node that joins or restarts with an earlier release trusts its wall clock, and upgraded nodes adopt the highest time of their peers. No fix was tried.
-The lowest time of the old peers is not enough, since the node that has trusted the step may be upgraded last. 0.2.0 loses the same values after a rolling restart.
+A node that joins or restarts with an earlier release trusts its wall clock. That is a [separate bug](bug-upgrade-from-first-release-confirms-clock-step.md).
 
-**Tests.** `test_new_node_confirms_no_step_while_old_peers_refuse_probes`. Expected failure: `test_upgrade_spreads_no_step_that_an_old_node_trusted_at_its_join`.
+**Test.** `test_new_node_confirms_no_step_while_old_peers_refuse_probes`.

@@ -6,6 +6,6 @@
 
 **Cause.** Without `clock_state`, a node takes its confirmed time from the purge fence, which 0.1.0 raises only in a repair. No running peer supplies a later one.
 
-**Open.** No fix was tried. Trusting the wall clock instead would confirm a forward step across the restart. By the code, `confirm-clock` ends the lag.
+**Open.** No fix was tried. Trusting the wall clock instead would confirm a forward step across the restart: 0.1.0 saves no time at its shutdown, so the two leave the same files. By the code, `confirm-clock` ends the lag.
 
-**Test.** None.
+**Test.** Expected failure: `test_upgrade_long_after_a_repair_delays_no_purging[simultaneous]`. Its rolling case passes.

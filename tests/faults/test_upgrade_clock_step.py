@@ -1,4 +1,4 @@
-"""Joins of a cluster of an earlier release after a forward step of all clocks."""
+"""Joins and upgrades of a cluster of an earlier release after a forward step of all clocks."""
 
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,6 +21,19 @@ def measure_unconfirmed_seconds(node: Node) -> int:
         "the clocks agree",
     )
     return int(node.run_admin_command("confirm-clock")["step_seconds"])
+
+
+def wait_for_clock_measurement(node: Node) -> None:
+    """A whole measurement lies between the second and the third version of `clock_state`."""
+    path = node.data_directory / "clock_state"
+    wait_until(path.exists, "the node has a confirmed time")
+    versions = set()
+
+    def count_versions() -> int:
+        versions.add(path.read_bytes())
+        return len(versions)
+
+    wait_until(lambda: count_versions() >= 3, "the node has compared its clock")
 
 
 @pytest.mark.usefixtures("private_namespaces")
@@ -47,9 +60,9 @@ def test_new_node_confirms_no_step_while_old_peers_refuse_probes(
 
 
 @pytest.mark.usefixtures("private_namespaces")
-@expect_failure("an upgraded node adopts the highest confirmed time of its old peers")
+@pytest.mark.parametrize("upgraded_index", [0, 3])
 def test_upgrade_spreads_no_step_that_an_old_node_trusted_at_its_join(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    upgraded_index: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
     with run_release_cluster("0.2.0", tmp_path / "cluster", SMALL_CLUSTER) as cluster:
@@ -57,6 +70,95 @@ def test_upgrade_spreads_no_step_that_an_old_node_trusted_at_its_join(
         with use_release("0.2.0"):
             cluster.add_node()
         wait_for_transition(cluster.nodes)
-        upgrade_node(cluster, cluster.nodes[0])
-        seconds = measure_unconfirmed_seconds(cluster.nodes[0])
+        upgrade_node(cluster, cluster.nodes[upgraded_index])
+        assert measure_unconfirmed_seconds(cluster.nodes[upgraded_index]) > STEP_SECONDS / 2
+
+
+@pytest.mark.usefixtures("private_namespaces")
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_upgraded_node_confirms_no_step_that_all_old_peers_trust_later(
+    version: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+    options = ClusterOptions(3, 1, "128M", settings={"purge_margin_s": 2})
+    with run_release_cluster(version, tmp_path / "cluster", options) as cluster:
+        node, *old_nodes = cluster.nodes
+        upgrade_node(cluster, node)
+        wait_for_clock_measurement(node)
+        set_clock_offset(tmp_path / "clock_offset", STEP_SECONDS, monkeypatch)
+        with use_release(version):
+            for old_node in old_nodes:
+                old_node.kill_process()
+                cluster.start_node(old_node)
+        wait_for_clock_measurement(node)
+        assert measure_unconfirmed_seconds(node) > STEP_SECONDS / 2
+
+
+@pytest.mark.usefixtures("private_namespaces")
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@expect_failure("an upgraded node adopts a time that all of its peers trust")
+def test_upgrade_confirms_no_step_that_all_old_peers_trust(
+    version: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+    options = ClusterOptions(3, 1, "128M", settings={"purge_margin_s": 2})
+    with run_release_cluster(version, tmp_path / "cluster", options) as cluster:
+        node, *old_nodes = cluster.nodes
+        set_clock_offset(tmp_path / "clock_offset", STEP_SECONDS, monkeypatch)
+        # 0.1.0 needs no restart to trust the step, but libfaketime caches the earlier offset.
+        with use_release(version):
+            for old_node in old_nodes:
+                old_node.kill_process()
+                cluster.start_node(old_node)
+        upgrade_node(cluster, node)
+        wait_for_clock_measurement(node)
+        seconds = measure_unconfirmed_seconds(node)
         assert_promise(seconds > STEP_SECONDS / 2, "the step was confirmed")
+
+
+@pytest.mark.usefixtures("private_namespaces")
+@pytest.mark.parametrize(
+    "mode",
+    [
+        "rolling",
+        pytest.param("simultaneous", marks=expect_failure("only a repair of 0.1.0 saves the time")),
+        pytest.param("member_down", marks=expect_failure("all peers must confirm the time")),
+    ],
+)
+def test_upgrade_long_after_a_repair_delays_no_purging(
+    mode: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", -STEP_SECONDS, monkeypatch)
+    options = ClusterOptions(3, 1, "128M", settings={"purge_margin_s": 2, "repair_interval_s": 0})
+    with run_release_cluster("0.1.0", tmp_path / "cluster", options) as cluster:
+        create_records_table(cluster.open_session())
+        cluster.close_sessions()
+        cluster.nodes[0].run_admin_command("repair")
+        # For 0.1.0 this step is the same as two days without a repair.
+        set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+        wait_until(
+            lambda: all(
+                node.sum_metric("widecore_purge_horizon_age_seconds") > STEP_SECONDS / 2
+                for node in cluster.nodes
+            ),
+            "all clocks have stepped",
+        )
+        if mode == "rolling":
+            for node in cluster.nodes:
+                upgrade_node(cluster, node)
+                node.wait_until_recovered()
+                wait_for_clock_measurement(node)
+        elif mode == "member_down":
+            cluster.nodes[2].kill_process()
+            for node in cluster.nodes[:2]:
+                upgrade_node(cluster, node)
+                wait_for_clock_measurement(node)
+            cluster.start_node(cluster.nodes[2])
+            wait_for_clock_measurement(cluster.nodes[0])
+        else:
+            for node in cluster.nodes:
+                node.kill_process()
+            cluster.start_all_nodes()
+            wait_for_clock_measurement(cluster.nodes[0])
+        seconds = measure_unconfirmed_seconds(cluster.nodes[0])
+        assert_promise(seconds < STEP_SECONDS / 2, f"purging lags by {seconds} s")

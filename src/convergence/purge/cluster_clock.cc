@@ -97,7 +97,7 @@ bool supports_clock_request(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
 // A node of an earlier release reports its confirmed time in whole seconds, and not during a
 // topology change.
 Task<Result<PeerOffsets>> measure_legacy_peer(rpc::RpcService& rpc, rpc::Endpoint endpoint) {
-  PeerOffsets offsets;
+  PeerOffsets offsets{.is_legacy = true};
   const auto probe = co_await call_peer<PurgeProbeRequest>(rpc, endpoint);
   if (probe) offsets.confirmed = subtract_monotonic_time(probe->wall_time * 1s);
   CO_ASSIGN_OR_RETURN(const auto health, co_await call_peer<LegacyHealthQuery>(rpc, endpoint));
@@ -282,10 +282,8 @@ Task<bool> ClusterClock::measure_peers() {
   }
   std::vector<Task<Result<PeerOffsets>>> calls;
   calls.reserve(peers.size());
-  std::vector<rpc::Endpoint> endpoints;
   for (const NodeId peer : peers) {
-    endpoints.push_back(cluster_.get_metadata()->get_node(peer).get_endpoint());
-    calls.push_back(measure_peer(rpc_, endpoints.back()));
+    calls.push_back(measure_peer(rpc_, cluster_.get_metadata()->get_node(peer).get_endpoint()));
   }
   const std::vector<Result<PeerOffsets>> outcomes = co_await when_all(std::move(calls));
   // The selection changes while an isolated node marks its peers down.
@@ -296,31 +294,45 @@ Task<bool> ClusterClock::measure_peers() {
              (!outcomes[peer - peers.begin()] && is_obsolete_reading(entry.first, entry.second));
     });
   }
-  std::optional<Duration> confirmed_offset;
   for (size_t index = 0; index < peers.size(); ++index) {
-    if (!outcomes[index]) continue;
-    record_reading(peers[index], *outcomes[index]);
-    confirmed_offset = std::max(confirmed_offset, outcomes[index]->confirmed);
+    if (outcomes[index]) record_reading(peers[index], *outcomes[index]);
   }
-  if (confirmed_offset && !has_confirmed_time_) {
-    const Duration time = get_monotonic_time().time_since_epoch() + *confirmed_offset;
-    confirmed_clock_.restore_state({time, time});
-  }
-  // Without a peer's confirmed time the wall clock is trusted, unless a peer may have one: an
-  // unreachable one, or one of an earlier release, whose purge probe has then failed.
-  const auto is_upgraded = [&](rpc::Endpoint peer) { return supports_clock_request(rpc_, peer); };
-  if (confirmed_offset || (std::ranges::all_of(outcomes, &Result<PeerOffsets>::has_value) &&
-                           std::ranges::all_of(endpoints, is_upgraded))) {
-    has_confirmed_time_ = true;
-  }
-  if (confirmed_offset) {
-    confirmed_clock_.raise_offset(std::min(*confirmed_offset, measure_wall_offset()));
-  }
+  adopt_confirmed_time(outcomes);
   co_await publish_estimate();
   co_return std::ranges::all_of(peers, [&](NodeId peer) {
     return peer_offsets_.contains(peer) ||
            (!cluster_.is_node_up(peer) && peer_offsets_.size() >= kMinReadingCount);
   });
+}
+
+// An earlier release trusts any clock at its start. So its time counts only as far as every peer
+// confirms it, and only once: the monotonic clock measures the time from then on.
+void ClusterClock::adopt_confirmed_time(const std::vector<Result<PeerOffsets>>& outcomes) {
+  std::optional<Duration> confirmed_offset;
+  std::optional<Duration> min_offset;
+  bool are_all_read = true;
+  for (const Result<PeerOffsets>& offsets : outcomes) {
+    // An earlier release always has a time, but its purge probe can fail.
+    are_all_read &= offsets && (offsets->confirmed || !offsets->is_legacy);
+    if (!offsets || !offsets->confirmed) continue;
+    min_offset = std::min(min_offset.value_or(Duration::max()), *offsets->confirmed);
+    if (!offsets->is_legacy) confirmed_offset = std::max(confirmed_offset, offsets->confirmed);
+  }
+  if (are_all_read && !has_adopted_common_time_) {
+    confirmed_offset = std::max(confirmed_offset, min_offset);
+    // A slow local clock limits the adoption until its correction.
+    has_adopted_common_time_ = min_offset <= measure_wall_offset() + margin_;
+  }
+  if (min_offset && !has_confirmed_time_) {
+    const Duration time =
+        get_monotonic_time().time_since_epoch() + confirmed_offset.value_or(*min_offset);
+    confirmed_clock_.restore_state({time, time});
+  }
+  // The wall clock is trusted if no peer has a confirmed time.
+  if (confirmed_offset || are_all_read) has_confirmed_time_ = true;
+  if (confirmed_offset) {
+    confirmed_clock_.raise_offset(std::min(*confirmed_offset, measure_wall_offset()));
+  }
 }
 
 // A peer with the same clock has accepted what this node would have without its restart.

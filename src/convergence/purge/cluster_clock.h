@@ -20,6 +20,7 @@ struct PeerOffsets {
   std::optional<Duration> confirmed;
   bool is_verified = true;
   std::vector<Duration> accepted;  // See ClusterClock::accepted_offsets_.
+  bool is_legacy = false;          // The peer runs 0.1.0 or 0.2.0.
 };
 
 // Compares the node's wall clock with those of its peers and with the time of its last run, as
@@ -66,6 +67,7 @@ class ClusterClock {
   Task<> wait_for_stepped_peers();
   // Returns false if one of the peers has never answered, and should be asked again soon.
   Task<bool> measure_peers();
+  void adopt_confirmed_time(const std::vector<Result<PeerOffsets>>& outcomes);
   void record_reading(NodeId peer, const PeerOffsets& offsets);
   bool agrees_with_local_clock(Duration peer_offset) const;
   // Whether the last reading `offset` of `peer`, which has not answered, should lose its vote.
@@ -89,6 +91,8 @@ class ClusterClock {
   // False on a node without an earlier run, until a peer has supplied the confirmed time or all
   // have answered without one. Meanwhile `confirmed_clock_` is neither saved nor offered to peers.
   bool has_confirmed_time_ = false;
+  // This process has adopted the lowest confirmed time of all peers, and now ignores legacy ones.
+  bool has_adopted_common_time_ = false;
   bool needs_peer_clock_ = true;
   bool is_saving_ = false;
   bool is_comparing_step_ = false;
