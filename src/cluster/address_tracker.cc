@@ -55,9 +55,17 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
   while (!progress_.is_takeover_forced()) {
     const bool has_claimed = owns_identity();
     CO_ASSIGN_OR_RETURN(ProbeResult probe, co_await probe_for_other_process());
-    if (has_data) probe.confirming_nodes.insert(lost_nodes.begin(), lost_nodes.end());
-    const std::set<NodeId> missing_nodes =
-        co_await list_missing_nodes(has_data, probe.confirming_nodes);
+    if (is_fence_provisional()) provisional_fence_nodes_ = probe.confirming_nodes;
+    std::set<NodeId> missing_nodes = co_await list_missing_nodes(has_data, probe.confirming_nodes);
+    if (has_data && !missing_nodes.empty() && !lost_nodes.empty()) {
+      std::set<NodeId> excluded_nodes = lost_nodes;
+      excluded_nodes.insert(probe.confirming_nodes.begin(), probe.confirming_nodes.end());
+      missing_nodes = co_await list_missing_nodes(has_data, excluded_nodes);
+      if (missing_nodes.empty() && has_claimed && owns_identity()) {
+        provisional_fence_nodes_ = std::move(probe.confirming_nodes);
+        co_return Result<>();
+      }
+    }
     if (!missing_nodes.empty()) {
       progress_.report_takeover_wait(fmt::format(
           "waiting for {}, with which an earlier process of host id {} could form a quorum; if "
@@ -74,7 +82,16 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
       break;
     }
   }
+  provisional_fence_nodes_.reset();
   co_return co_await claim_identity();
+}
+
+bool AddressTracker::is_vote_fenced_without(std::set<NodeId> nodes) const {
+  const std::set<NodeId> voters = replica_.get_state().list_voter_nodes();
+  nodes.insert(provisional_fence_nodes_->begin(), provisional_fence_nodes_->end());
+  return !voters.contains(local_node_id_) ||
+         list_unfenced_quorum_peers(replica_.get_topology(), {voters}, local_node_id_, nodes)
+             .empty();
 }
 
 Task<std::set<NodeId>> AddressTracker::list_missing_nodes(bool has_data,
@@ -210,10 +227,15 @@ Task<> AddressTracker::wait_for_exchanges() {
   }
 }
 
-Task<> AddressTracker::exchange_with_peers(std::vector<rpc::Endpoint> peers) {
+Task<size_t> AddressTracker::exchange_with_peers(std::vector<rpc::Endpoint> peers) {
+  size_t answer_count = 0;
+  const auto exchange_with_peer = [&](rpc::Endpoint peer) -> Task<> {
+    if (co_await exchange_claims(peer)) ++answer_count;
+  };
   WaitGroup exchanges;
-  for (const rpc::Endpoint& peer : peers) exchanges.spawn(exchange_claims(peer));
+  for (const rpc::Endpoint& peer : peers) exchanges.spawn(exchange_with_peer(peer));
   co_await exchanges.wait();
+  co_return answer_count;
 }
 
 Task<Result<AddressResponse>> AddressTracker::exchange_claims(rpc::Endpoint peer,

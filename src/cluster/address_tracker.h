@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "cluster/failure_detector.h"
 #include "cluster/start_progress.h"
@@ -33,9 +34,13 @@ class AddressTracker {
   Task<Result<>> claim_identity();
   // Like claim_identity(), but waits until so many nodes have saved the claim that the earlier
   // process of this node can complete no quorum, even if it has restarted after a drain. If
-  // this one `has_data`, it waits for none of `lost_nodes`, which may need its vote to be
-  // succeeded.
+  // this one `has_data`, it waits for none of `lost_nodes`, whose removal or succession may need
+  // its vote. The fence can then be provisional, and a call without `lost_nodes` must complete it.
   Task<Result<>> fence_predecessor(bool has_data, const std::set<NodeId>& lost_nodes);
+  bool is_fence_provisional() const { return provisional_fence_nodes_.has_value(); }
+  // Whether the earlier process needs some of `nodes` for a majority of the voters, or can form
+  // none. The fence must be provisional.
+  bool is_vote_fenced_without(std::set<NodeId> nodes) const;
   // Completes when the exchanges that were requested before the call have ended.
   Task<> wait_for_exchanges();
   // From now on, the process ends when owns_identity() becomes false. Its peers have then fenced
@@ -46,8 +51,8 @@ class AddressTracker {
 
   // Exchanges claims with `peer` in the background.
   void request_exchange(const rpc::Endpoint& peer);
-  // Exchanges claims with those of `peers` that answer soon.
-  Task<> exchange_with_peers(std::vector<rpc::Endpoint> peers);
+  // Exchanges claims with those of `peers` that answer soon, and returns their number.
+  Task<size_t> exchange_with_peers(std::vector<rpc::Endpoint> peers);
 
   // Errors: invalid_configuration: a member that is up knows nodes only by their addresses.
   Task<Result<>> check_members_support_claims();
@@ -80,6 +85,7 @@ class AddressTracker {
   FailureDetector& failure_detector_;
   StartProgress& progress_;
   bool is_ownership_enforced_ = false;
+  std::optional<std::set<NodeId>> provisional_fence_nodes_;  // Those that have saved the claim.
   std::set<rpc::Endpoint> pending_peers_;
   ConditionVariable exchange_ended_;
   std::vector<SocketAddress> logged_addresses_;  // By NodeId.

@@ -30,11 +30,13 @@ bool is_removal_refusal(const Error& error) {
 
 // A removal ends the wait only if it covers all awaited voters, and a majority can vote for it.
 // It can also need an empty node, whose admission waits for the voters. A replacement does not.
-std::string format_voter_wait_advice(RaftDriver& raft, const MetadataState& state) {
-  const size_t awaited_count = raft.get_witnesses().get_awaited_nodes().size();
+std::string format_voter_wait_advice(RaftDriver& raft, const MetadataState& state,
+                                     const std::set<NodeId>& empty_nodes) {
+  const size_t awaited_count =
+      std::ranges::count_if(raft.get_witnesses().get_awaited_nodes(),
+                            [&](NodeId id) { return !empty_nodes.contains(id); });
   std::set<NodeId> damaged_voters = raft.get_witnesses().get_nodes_with_lost_state();
   if (raft.has_lost_state()) damaged_voters.insert(raft.get_local_node_id());
-  const std::set<NodeId>& empty_nodes = raft.get_witnesses().get_lost_nodes();
   std::string advice = "if the missing voters will not return, ";
   if (!damaged_voters.empty()) {
     advice = fmt::format("the Raft state of {} is rolled back or lost; {}",
@@ -67,9 +69,9 @@ ClusterController::Member::Member(ClusterController& controller, StoredNodeState
       address_tracker(controller.options_, local_node_id, controller.rpc_, controller.transport_,
                       replica, failure_detector, controller.start_progress_),
       raft(std::move(stored.raft), local_node_id, controller.options_.raft_tick_period,
-           controller.transport_, controller.storage_, replica, failure_detector),
-      membership_manager(controller.options_.voter_replacement_delay, controller.transport_, raft,
-                         replica, failure_detector, address_tracker),
+           controller.transport_, controller.storage_, replica, failure_detector, address_tracker),
+      membership_manager(controller.options_, controller.transport_, raft, replica,
+                         failure_detector, address_tracker),
       log_client(controller.options_, controller.transport_, raft, replica, failure_detector,
                  *controller.publisher_) {}
 
@@ -133,6 +135,11 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
       "1 if this node's Raft state is verified and the metadata log has all of its voters.",
       [this] { return is_metadata_group_complete() ? 1 : 0; });
   CO_RETURN_IF_ERROR(co_await announce_start());
+  // The node now votes for the removal of the dead nodes, but serves only after its commit.
+  if (member_->address_tracker.is_fence_provisional()) {
+    const std::set<NodeId> no_lost_nodes;
+    CO_RETURN_IF_ERROR(co_await fence_predecessor(/*has_data=*/true, no_lost_nodes));
+  }
   // A node that missed a DROP or a TRUNCATE should not serve before it has what its peers have.
   co_await member_->replica.wait_for_requested_epoch();
   while (is_metadata_outdated && !co_await member_->log_client.catch_up_with_log()) {
@@ -144,24 +151,31 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   co_return Result<>();
 }
 
+// A full disk must not prevent a move.
+Task<> ClusterController::try_save_identity(NodeIdentity identity) {
+  const Result<> saved = co_await storage_.save_identity(identity);
+  if (!saved) log_warning("cannot save the state of the move: {}", saved.error().message);
+}
+
 Task<Result<>> ClusterController::take_over_identity(NodeIdentity identity) {
-  // A full disk must not prevent a move.
-  const auto save_identity = [&]() -> Task<> {
-    const Result<> saved = co_await storage_.save_identity(identity);
-    if (!saved) log_warning("cannot save the state of the move: {}", saved.error().message);
-  };
   const NodeId id = member_->raft.get_local_node_id();
   if (!identity.has_unfenced_predecessor) {
     if (member_->replica.get_topology().nodes[id].address == transport_.get_local_address()) {
       co_return co_await member_->address_tracker.claim_identity();
     }
     identity.has_unfenced_predecessor = identity.has_predecessor_data = true;
-    co_await save_identity();
+    co_await try_save_identity(identity);
   }
-  CO_RETURN_IF_ERROR(co_await member_->address_tracker.fence_predecessor(
-      identity.has_predecessor_data, member_->raft.get_dead_nodes()));
-  identity = {identity.cluster_id};
-  co_await save_identity();
+  co_return co_await fence_predecessor(identity.has_predecessor_data,
+                                       member_->raft.get_dead_nodes());
+}
+
+Task<Result<>> ClusterController::fence_predecessor(bool has_data,
+                                                    const std::set<NodeId>& lost_nodes) {
+  CO_RETURN_IF_ERROR(co_await member_->address_tracker.fence_predecessor(has_data, lost_nodes));
+  if (!member_->address_tracker.is_fence_provisional()) {
+    co_await try_save_identity({member_->replica.get_topology().cluster_id});
+  }
   co_return Result<>();
 }
 
@@ -282,7 +296,8 @@ std::vector<std::string> ClusterController::list_problems() const {
         "does not vote on schema and membership changes until it hears from {}, which may know a "
         "later state of its disk; {}",
         format_node_addresses(member_->replica.get_topology(), voters),
-        format_voter_wait_advice(member_->raft, member_->replica.get_state())));
+        format_voter_wait_advice(member_->raft, member_->replica.get_state(),
+                                 member_->membership_manager.list_empty_nodes())));
   }
   if (member_->raft.is_registration_overdue()) {
     problems.emplace_back(

@@ -62,6 +62,9 @@ class ClusterController {
   std::vector<SocketAddress> list_voter_addresses() const;
   // See AddressTracker::fence_predecessor(). `identity` is the one that is saved.
   Task<Result<>> take_over_identity(NodeIdentity identity);
+  // The saved identity keeps the wait unless the fence is complete.
+  Task<Result<>> fence_predecessor(bool has_data, const std::set<NodeId>& lost_nodes);
+  Task<> try_save_identity(NodeIdentity identity);
   Task<Result<>> announce_start();
   Task<std::vector<Result<std::monostate>>> call_remaining_voters(const RemoveNodes& removal,
                                                                   LostNodesRequest request);

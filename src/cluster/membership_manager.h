@@ -9,13 +9,13 @@
 namespace widecore::cluster {
 
 // The leader's duties: admits nodes and keeps the set of voters healthy. It runs on core 0 of every
-// node, and is idle unless that node leads.
+// node, and is idle unless that node leads, or an election needs an admission.
 class MembershipManager {
  public:
-  MembershipManager(Duration voter_replacement_delay, Transport& transport, RaftDriver& raft,
+  MembershipManager(const ClusterOptions& options, Transport& transport, RaftDriver& raft,
                     MetadataReplica& replica, FailureDetector& failure_detector,
                     AddressTracker& address_tracker)
-      : voter_replacement_delay_(voter_replacement_delay),
+      : options_(options),
         transport_(transport),
         raft_(raft),
         replica_(replica),
@@ -24,18 +24,23 @@ class MembershipManager {
 
   void start();
 
+  // The members whose empty successors wait for a leader.
+  std::set<NodeId> list_empty_nodes() const;
+
  private:
   Task<Result<MetadataState>> admit_node(JoinRequest request);
   Result<> check_admissible(const JoinRequest& request, const MetadataState& state) const;
-  Task<Result<>> mark_succeeded_nodes_lost(const JoinRequest& request);
-  Task<Result<>> propose_replacement_at_election(const JoinRequest& request,
-                                                 std::shared_ptr<const Topology> topology);
+  Task<Result<>> register_successor(const JoinRequest& request);
+  Task<> run_successor_loop();
+  Task<> erase_stopped_successor(NodeId predecessor, SocketAddress address);
+  // Returns the admission of the running successors of voters, or an empty string.
+  Task<std::string> plan_first_admission();
   Task<Result<>> check_takeover_by_address(const JoinRequest& request) const;
   Task<> fetch_address_claims(NodeId predecessor);
   Task<Result<>> admit_waiting_nodes();
   Task<> run_voter_loop();
 
-  Duration voter_replacement_delay_;
+  const ClusterOptions& options_;
   Transport& transport_;
   RaftDriver& raft_;
   MetadataReplica& replica_;
@@ -43,6 +48,9 @@ class MembershipManager {
   AddressTracker& address_tracker_;
   // The nodes that asked to join while an admission was running. They share the next entry.
   std::map<SocketAddress, JoinRequest> waiting_nodes_;
+  // The nodes that asked to succeed or replace a member while there was no leader, by that member.
+  std::map<NodeId, JoinRequest> successors_;
+  ConditionVariable successor_added_;
   Semaphore admission_mutex_{1};
   MonotonicTime next_admission_time_;
 };

@@ -44,8 +44,8 @@ struct RaftMessage {
 
   raft::Message message;
   uint64_t state_version = 0;  // The sender's RaftRecord::version.
-  // Of a vote request: the nodes that are removed, or being removed, once the candidate has
-  // committed its first entry. Older versions omit it.
+  // Of a vote request: the nodes that are removed, being removed, or succeeded by a server without
+  // a vote, once the candidate has committed its first entry. Older versions omit it.
   std::vector<NodeId> removed_nodes{};
   WIDECORE_FIELDS(message, state_version, removed_nodes)
 };

@@ -22,7 +22,7 @@ std::unique_ptr<raft::RaftServer> make_server(const RaftRecord& record) {
 
 RaftDriver::RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_period,
                        Transport& transport, NodeStorage& storage, MetadataReplica& replica,
-                       FailureDetector& failure_detector)
+                       FailureDetector& failure_detector, const AddressTracker& address_tracker)
     : record_(std::move(record)),
       local_node_id_(local_node_id),
       server_(make_server(record_)),
@@ -30,13 +30,18 @@ RaftDriver::RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_pe
       transport_(transport),
       storage_(storage),
       replica_(replica),
-      failure_detector_(failure_detector) {
+      failure_detector_(failure_detector),
+      address_tracker_(address_tracker) {
   // A node that has moved needs this handler before start().
   transport_.register_call_handler<LostNodesRequest>(
       [this](rpc::Endpoint, LostNodesRequest request) -> Task<Result<std::monostate>> {
         if (request.checked_removal) CO_RETURN_IF_ERROR(check_removal(*request.checked_removal));
         for (const NodeId node : request.nodes) mark_node_dead(node);
-        if (!request.command.empty()) propose_at_election(std::move(request.command));
+        if (!request.command.empty()) {
+          set_first_admission({});
+          removal_deadline_ = get_monotonic_time() + kFirstCommandTimeout;
+          propose_at_election(std::move(request.command));
+        }
         co_return std::monostate();
       });
 }
@@ -62,11 +67,21 @@ Result<> RaftDriver::check_removal(const RemoveNodes& removal) const {
 std::vector<NodeId> RaftDriver::list_removed_nodes(const std::string& command) const {
   Result<MetadataState> state = compute_log_end_state();
   if (!state || !state->apply_entry({.index = state->epoch + 1, .command = command})) return {};
+  const std::vector<NodeInfo>& members = replica_.get_topology().nodes;
   std::vector<NodeId> nodes;
   for (const NodeInfo& node : state->topology->nodes) {
-    if (!node.is_participant()) nodes.push_back(node.id);
+    const bool is_succeeded = node.id < members.size() &&
+                              node.incarnation != members[node.id].incarnation &&
+                              std::ranges::count(state->voters, node.incarnation) == 0;
+    if (!node.is_participant() || is_succeeded) nodes.push_back(node.id);
   }
   return nodes;
+}
+
+void RaftDriver::set_first_admission(std::string command) {
+  if (get_monotonic_time() < removal_deadline_) return;
+  server_->set_first_command({});
+  if (!command.empty()) propose_at_election(std::move(command));
 }
 
 void RaftDriver::propose_at_election(std::string command) {
@@ -74,10 +89,7 @@ void RaftDriver::propose_at_election(std::string command) {
   const raft::RaftLog& log = server_->get_log();
   if (record_.state.get_log_end() != std::pair(log.get_last_term(), log.get_last_index())) return;
   std::vector<NodeId> nodes = list_removed_nodes(command);
-  const Topology& topology = replica_.get_topology();
-  std::erase_if(nodes, [&](NodeId id) {
-    return id >= topology.nodes.size() || !topology.nodes[id].is_participant();
-  });
+  for (const NodeId id : list_removed_nodes({})) std::erase(nodes, id);
   const std::set<NodeId> voters = replica_.get_state().list_voter_nodes();
   if (std::ranges::none_of(nodes, [&](NodeId id) { return voters.contains(id); })) return;
   first_command_nodes_ = std::move(nodes);
@@ -116,6 +128,29 @@ bool RaftDriver::may_exchange_message(raft::ServerId peer, const RaftMessage& me
          witnesses_.has_enough_answers_without(record_.incarnation, message.removed_nodes);
 }
 
+bool RaftDriver::is_vote_fenced(std::span<const NodeId> removed_nodes) const {
+  if (!address_tracker_.is_fence_provisional()) return true;
+  std::set<NodeId> nodes = witnesses_.get_lost_nodes();
+  nodes.insert(removed_nodes.begin(), removed_nodes.end());
+  return address_tracker_.is_vote_fenced_without(std::move(nodes));
+}
+
+// A leader from before the wait could commit entries with this server, and another one with the
+// earlier process. So only a leader whose candidacy has passed this check is followed.
+bool RaftDriver::check_address_fence(const RaftMessage& message) {
+  if (is_vote_fenced()) return true;
+  const raft::MessageBody& body = message.message.body;
+  const std::pair candidacy(message.message.source, message.message.term);
+  if (const auto* request = std::get_if<raft::VoteRequest>(&body)) {
+    if (!is_vote_fenced(message.removed_nodes)) return false;
+    if (!request->is_pre_vote) fencing_candidacies_.insert(candidacy);
+    return true;
+  }
+  return std::holds_alternative<raft::VoteResponse>(body) ||
+         std::holds_alternative<raft::AppendResponse>(body) ||
+         fencing_candidacies_.contains(candidacy);
+}
+
 void RaftDriver::start(bool is_incarnation_new) {
   is_incarnation_new_ = is_incarnation_new;
   was_registered_ = !is_incarnation_new;
@@ -126,10 +161,10 @@ void RaftDriver::start(bool is_incarnation_new) {
   transport_.register_call_handler<WitnessRequest>(
       [this](rpc::Endpoint, WitnessRequest request) -> Task<Result<WitnessResponse>> {
         const auto known = record_.witnessed_versions.find(request.server);
-        co_return WitnessResponse{known == record_.witnessed_versions.end() ? 0 : known->second,
-                                  replica_.get_epoch(),
-                                  is_verified() && !witnesses_.may_have_missed_commits(),
-                                  record_.state.get_log_end(), has_lost_state()};
+        co_return WitnessResponse{
+            known == record_.witnessed_versions.end() ? 0 : known->second, replica_.get_epoch(),
+            is_verified() && is_vote_fenced() && !witnesses_.may_have_missed_commits(),
+            record_.state.get_log_end(), has_lost_state()};
       });
   transport_.register_call_handler<RaftPauseRequest>(
       [this](rpc::Endpoint, RaftPauseRequest request) -> Task<Result<RaftPauseResponse>> {
@@ -318,7 +353,7 @@ Task<> RaftDriver::save_record() {
 void RaftDriver::receive_message(const rpc::Endpoint& source, RaftMessage received) {
   if (!received.removed_nodes.empty()) candidate_removed_nodes_ = received.removed_nodes;
   if (!is_active_ || is_paused() || is_disk_stalled() ||
-      !may_exchange_message(received.message.source, received)) {
+      !may_exchange_message(received.message.source, received) || !check_address_fence(received)) {
     return;
   }
   source_endpoints_[received.message.source] = source;
@@ -374,7 +409,7 @@ void RaftDriver::send_message(raft::Message message) {
       replica_.get_epoch() <= record_.state.get_log_end().second) {
     sent.removed_nodes = list_removed_nodes(server_->get_first_command());
   }
-  if (!may_exchange_message(destination, sent)) return;
+  if (!may_exchange_message(destination, sent) || !check_address_fence(sent)) return;
   if (const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(destination)) {
     transport_.send_message(node->get_endpoint(), sent);
   } else if (const auto source = source_endpoints_.find(destination);

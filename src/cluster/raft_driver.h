@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/address_tracker.h"
 #include "cluster/failure_detector.h"
 #include "cluster/metadata_replica.h"
 #include "cluster/raft_witnesses.h"
@@ -14,11 +15,13 @@ namespace widecore::cluster {
 //
 // A restarted server takes no part until the other voters have confirmed that its state is not
 // older than what it once sent them. If it is, it continues as a new server with another id.
-// Before that, it only elects a leader whose first entry removes the voters that it waits for.
+// Before that, it only elects a leader whose first entry removes the voters that it waits for. So
+// does a server that has moved, while its earlier process could form a majority with those voters.
 class RaftDriver {
  public:
   RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_period, Transport& transport,
-             NodeStorage& storage, MetadataReplica& replica, FailureDetector& failure_detector);
+             NodeStorage& storage, MetadataReplica& replica, FailureDetector& failure_detector,
+             const AddressTracker& address_tracker);
 
   // `is_incarnation_new` tells that this process generated the record.
   void start(bool is_incarnation_new);
@@ -46,9 +49,9 @@ class RaftDriver {
   // Completes when the replica has applied the index that `command` was given. After a change of
   // leader that index may hold another entry. Errors: not_ready: not the leader. timeout.
   Task<Result<>> commit_command(std::string command);
-  // If `command` removes a voter, it is the first entry of this server if that is elected within
-  // kFirstCommandTimeout. It is discarded if a leader appears, or if a node that it removes is up.
-  void propose_at_election(std::string command);
+  // Like propose_at_election(), but withdraws the previous admission, even if `command` is empty.
+  // It has no effect within kFirstCommandTimeout of the proposal of a removal.
+  void set_first_admission(std::string command);
   // Completes when the replica has everything that was committed before the call.
   // Errors: not_ready: not the leader. timeout.
   Task<Result<>> confirm_read();
@@ -67,12 +70,18 @@ class RaftDriver {
   static constexpr Duration kFirstCommandTimeout = 8s;
 
   Result<> check_removal(const RemoveNodes& removal) const;
-  // The nodes that are no participants after the local log and `command`, which may be empty.
+  // If `command` removes a voter, it is the first entry of this server if that is elected within
+  // kFirstCommandTimeout. It is discarded if a leader appears, or if a node that it removes is up.
+  void propose_at_election(std::string command);
+  // RaftMessage::removed_nodes after the local log and `command`, which may be empty.
   std::vector<NodeId> list_removed_nodes(const std::string& command) const;
   void discard_outdated_first_command();
   bool is_awaiting_witnesses() const { return !is_incarnation_new_ && !is_record_verified_; }
   bool can_vote_for_removal() const;
   bool may_exchange_message(raft::ServerId peer, const RaftMessage& message) const;
+  bool is_vote_fenced(std::span<const NodeId> removed_nodes = {}) const;
+  // Returns whether the fence of the earlier process allows `message`, and records its candidacy.
+  bool check_address_fence(const RaftMessage& message);
   Task<> run_tick_loop();
   Task<> verify_record();
   // Asks the voters that are up and have not answered yet.
@@ -113,12 +122,16 @@ class RaftDriver {
   std::set<NodeId> dead_nodes_;
   std::vector<NodeId> first_command_nodes_;  // The participants that the first command removes.
   MonotonicTime first_command_deadline_;
+  MonotonicTime removal_deadline_;
+  // The candidates, with their terms, whose first commit completes the provisional fence.
+  std::set<std::pair<raft::ServerId, raft::Term>> fencing_candidacies_;
   std::vector<NodeId> candidate_removed_nodes_;  // The last RaftMessage::removed_nodes received.
   Duration tick_period_;
   Transport& transport_;
   NodeStorage& storage_;
   MetadataReplica& replica_;
   FailureDetector& failure_detector_;
+  const AddressTracker& address_tracker_;
   RaftWitnesses witnesses_{transport_, replica_, failure_detector_};
   Event has_output_;
   std::optional<MonotonicTime> save_start_time_;

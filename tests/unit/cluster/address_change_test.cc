@@ -159,35 +159,78 @@ TEST_F(AddressChangeTest, RemovalOfADeadNodeEndsTheWaitOfAMovedVoter) {
   EXPECT_OK(cluster.wait_for_start(node));
 }
 
-// A known issue: the wait ends at the check of the removal, not at its commit.
-TEST_F(AddressChangeTest, KnownIssueInterruptedRemovalEndsTheWaitOfAMovedVoter) {
+// A copy waits for a member that is cut off with the original, and whose removal is interrupted.
+class InterruptedFenceTest : public AddressChangeTest {
+ protected:
+  void SetUp() override {
+    AddressChangeTest::SetUp();
+    copy = &cluster.add_node();
+    copy->machine->get_disk().restore_snapshot(node.machine->get_disk().take_snapshot());
+    for (const TestNode* isolated : {&unreachable, &node}) {
+      for (const TestNode* other : {&survivor, copy}) {
+        cluster.simulation.partition_machines(*isolated->machine, *other->machine);
+      }
+    }
+    cluster.simulation.run_for(10s);
+    TestCluster::start_node(*copy);
+    cluster.simulation.run_for(20s);
+    ASSERT_FALSE(copy->start_result);
+    removal = RemoveNodes{{unreachable.get_id()}};
+    survivor.machine->spawn_task(
+        [&]() -> Task<> { std::ignore = co_await survivor.services[0]->change_topology(removal); });
+    // This is after the check of the removal, and before any election.
+    cluster.simulation.run_for(500ms);
+    survivor.machine->cut_power();
+    cluster.simulation.run_for(20s);
+    TestCluster::start_node(survivor);
+    ASSERT_OK(cluster.wait_for_start(survivor));
+  }
+
+  void expect_only_original_to_have_quorum() {
+    EXPECT_EQ(get_error_code(cluster.wait_for_start(*copy)), ErrorCode::timeout);
+    EXPECT_THAT(copy->services[0]->get_start_progress().get_wait_reason(),
+                testing::HasSubstr("waiting for 10.0.0.1:7000"));
+    ASSERT_TRUE(survivor.get_metadata().get_node(unreachable.get_id()).is_participant());
+    EXPECT_OK(cluster.change_schema(node, make_keyspace("original")));
+    EXPECT_EQ(get_error_code(cluster.change_schema(survivor, make_keyspace("fork"))),
+              ErrorCode::unavailable);
+  }
+
   TestNode& unreachable = cluster.nodes[0];
   TestNode& survivor = cluster.nodes[1];
-  TestNode& copy = cluster.add_node();
-  copy.machine->get_disk().restore_snapshot(node.machine->get_disk().take_snapshot());
-  for (const TestNode* isolated : {&unreachable, &node}) {
-    for (const TestNode* other : {&survivor, &copy}) {
-      cluster.simulation.partition_machines(*isolated->machine, *other->machine);
-    }
-  }
-  cluster.simulation.run_for(10s);
-  TestCluster::start_node(copy);
-  cluster.simulation.run_for(20s);
-  ASSERT_FALSE(copy.start_result);
-  const TopologyChange removal = RemoveNodes{{unreachable.get_id()}};
-  survivor.machine->spawn_task(
-      [&]() -> Task<> { std::ignore = co_await survivor.services[0]->change_topology(removal); });
-  // This is after the check of the removal, and before any election.
-  cluster.simulation.run_for(500ms);
-  survivor.machine->cut_power();
-  cluster.simulation.run_for(20s);
-  TestCluster::start_node(survivor);
-  const bool is_copy_serving = cluster.wait_for_start(copy).has_value();
-  ASSERT_OK(cluster.wait_for_start(survivor));
-  ASSERT_TRUE(survivor.get_metadata().get_node(unreachable.get_id()).is_participant());
-  // The original still forms a quorum.
+  TestNode* copy = nullptr;
+  TopologyChange removal;
+};
+
+TEST_F(InterruptedFenceTest, CopyNeitherServesNorVotes) { expect_only_original_to_have_quorum(); }
+
+TEST_F(InterruptedFenceTest, CopyWaitsAfterARestart) {
+  TestCluster::start_node(*copy);
+  expect_only_original_to_have_quorum();
+}
+
+TEST_F(InterruptedFenceTest, RepeatedRemovalEndsTheWait) {
+  for (TestNode* isolated : {&unreachable, &node}) isolated->machine->cut_power();
+  ASSERT_OK(cluster.simulation.run_task(
+      *survivor.machine, [&] { return survivor.services[0]->change_topology(removal); }));
+  ASSERT_OK(cluster.wait_for_start(*copy));
+  EXPECT_OK(cluster.change_schema(*copy, make_keyspace("later")));
+}
+
+TEST_F(InterruptedFenceTest, ReturnOfTheMemberEndsTheWait) {
   ASSERT_OK(cluster.change_schema(node, make_keyspace("original")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_copy_serving), "is_copy_serving");
+  node.machine->cut_power();
+  cluster.simulation.heal_network();
+  ASSERT_OK(cluster.wait_for_start(*copy));
+  EXPECT_OK(cluster.change_schema(*copy, make_table("original", "users")));
+}
+
+TEST_F(InterruptedFenceTest, OperatorEndsTheWait) {
+  for (TestNode* isolated : {&unreachable, &node}) isolated->machine->cut_power();
+  ASSERT_TRUE(copy->services[0]->get_start_progress().force_takeover());
+  ASSERT_OK(cluster.wait_for_start(*copy));
+  EXPECT_OK(cluster.simulation.run_task(
+      *copy->machine, [&] { return copy->services[0]->change_topology(removal); }));
 }
 
 TEST_F(AddressChangeTest, AllNodesCrashAndMoveWhileOneLosesItsDisk) {

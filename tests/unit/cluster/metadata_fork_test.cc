@@ -322,6 +322,14 @@ class InterruptedRemovalTest : public MetadataForkTest {
     return replacement;
   }
 
+  TestNode& start_successor() {
+    TestNode& successor = cluster.add_node();
+    successor.options.host_id = nodes[1].get_metadata().get_node(dead_node).host_id;
+    successor.options.seeds = {nodes[1].get_address()};
+    TestCluster::start_node(successor);
+    return successor;
+  }
+
   bool wait_for_join_attempt(const TestNode& node) {
     return cluster.wait_until(
         [&] {
@@ -330,6 +338,12 @@ class InterruptedRemovalTest : public MetadataForkTest {
                      "no metadata leader");
         },
         30s);
+  }
+
+  std::string read_raft_files() {
+    const std::string path = fmt::format("{}/raft", TestCluster::kDirectory);
+    return std::string(*nodes[1].machine->get_disk().read_file(path)) +
+           std::string(*nodes[2].machine->get_disk().read_file(path));
   }
 
   bool is_removed() const { return !nodes[1].get_metadata().get_node(dead_node).is_participant(); }
@@ -435,12 +449,6 @@ class InterruptedElectionTest : public InterruptedRemovalTest,
           [&] { return is_removed() || read_raft_files() != contents; }, 30s));
     }
   }
-
-  std::string read_raft_files() {
-    const std::string path = fmt::format("{}/raft", TestCluster::kDirectory);
-    return std::string(*nodes[1].machine->get_disk().read_file(path)) +
-           std::string(*nodes[2].machine->get_disk().read_file(path));
-  }
 };
 
 TEST_P(InterruptedElectionTest, RestartKeepsTheChangeOrRemovesItsHolder) {
@@ -480,15 +488,55 @@ TEST_P(InterruptedElectionTest, VotesNeitherImitateNorHideARollback) {
 
 INSTANTIATE_TEST_SUITE_P(SaveCounts, InterruptedElectionTest, testing::Range(1, 9));
 
-// A known issue: the request of an empty successor declares that the member's disk is lost.
-TEST_F(InterruptedRemovalTest, KnownIssueSuccessorThatStopsBeforeItsAdmissionEndsTheWait) {
-  TestNode& successor = cluster.add_node();
-  successor.options.host_id = nodes[1].get_metadata().get_node(dead_node).host_id;
-  TestCluster::start_node(successor);
+TEST_F(InterruptedRemovalTest, SuccessorThatStopsBeforeItsAdmissionReleasesNoVoter) {
+  TestNode& successor = start_successor();
   ASSERT_TRUE(wait_for_join_attempt(successor));
   successor.machine->cut_power();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
+  EXPECT_EQ(get_error_code(create_keyspace(1, "acknowledged")), ErrorCode::unavailable);
+  EXPECT_THAT(list_problems(1), Contains(HasSubstr("remove or replace them")));
+  successor.options.host_id.reset();
+  expect_one_log_with_keyspace("acknowledged");
 }
+
+TEST_F(InterruptedRemovalTest, SuccessorWithoutAMajorityReleasesNoVoter) {
+  nodes[2].machine->cut_power();
+  TestNode& successor = start_successor();
+  ASSERT_TRUE(wait_for_join_attempt(successor));
+  successor.machine->cut_power();
+  restart_nodes({2});
+  EXPECT_EQ(get_error_code(create_keyspace(1, "acknowledged")), ErrorCode::unavailable);
+  successor.options.host_id.reset();
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(InterruptedRemovalTest, FirstCommitIncludesTheAdmissionOfASuccessor) {
+  const Epoch epoch = nodes[1].get_metadata().get_epoch();
+  TestNode& successor = start_successor();
+  cluster.simulation.set_link_delay(*nodes[1].machine, *nodes[2].machine, 60ms);
+  ASSERT_TRUE(cluster.simulation.run_until(
+      [&] { return nodes[1].get_metadata().get_epoch() > epoch; }, 30s));
+  EXPECT_TRUE(nodes[1].get_metadata().get_node(dead_node).has_rejoined);
+  ASSERT_OK(cluster.wait_for_start(successor));
+  EXPECT_OK(create_keyspace(1, "later"));
+}
+
+// All nodes stop after this many changes of the Raft files of nodes 1 and 2.
+class InterruptedAdmissionTest : public InterruptedRemovalTest,
+                                 public testing::WithParamInterface<int> {};
+
+TEST_P(InterruptedAdmissionTest, SuccessorIsAdmittedAfterARestartOfAllNodes) {
+  TestNode& successor = start_successor();
+  for (int count = 0; count < GetParam(); ++count) {
+    const std::string contents = read_raft_files();
+    ASSERT_TRUE(cluster.simulation.run_until([&] { return read_raft_files() != contents; }, 30s));
+  }
+  for (TestNode* node : {&nodes[1], &nodes[2], &successor}) node->machine->kill_process();
+  restart_nodes({1, 2, 3});
+  EXPECT_EQ(successor.get_id(), dead_node);
+  EXPECT_OK(create_keyspace(3, "later"));
+}
+
+INSTANTIATE_TEST_SUITE_P(SaveCounts, InterruptedAdmissionTest, testing::Range(1, 13));
 
 // A known issue: the entry that starts the removal has overwritten the acknowledged one.
 TEST_F(InterruptedRemovalTest, KnownIssueCancellationRestoresNoOverwrittenChange) {
@@ -629,6 +677,30 @@ TEST_F(FiveVoterForkTest, LostDiskOfOneOfTwoDownVotersReleasesNoRolledBackOne) {
   cluster.simulation.run_for(20s);
   EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
   expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(FiveVoterForkTest, RestartedVotersAdmitTwoEmptyOnes) {
+  ASSERT_OK(create_keyspace(0, "first"));
+  for (TestNode& node : nodes) node.machine->cut_power();
+  for (const size_t index : {3, 4}) nodes[index].machine->get_disk().wipe_contents();
+  expect_one_log_with_keyspace("first");
+}
+
+TEST_F(FiveVoterForkTest, RestartedVotersAdmitAnEmptyOneAndAReplacement) {
+  for (TestNode& node : nodes) node.machine->cut_power();
+  nodes[3].machine->get_disk().wipe_contents();
+  cluster.add_node().options.replaced_address = nodes[4].get_address();
+  restart_nodes({0, 1, 2, 3, 5});
+  EXPECT_OK(create_keyspace(0, "first"));
+}
+
+TEST_F(FiveVoterForkTest, JoinRequestDisplacesNoRemoval) {
+  const TopologyChange removal = RemoveNodes{{nodes[3].get_id(), nodes[4].get_id()}};
+  for (TestNode& node : nodes) node.machine->cut_power();
+  nodes[3].machine->get_disk().wipe_contents();
+  TestCluster::start_node(nodes[3]);
+  restart_nodes({0, 1, 2});
+  EXPECT_OK(change_topology(0, removal));
 }
 
 TEST_F(FiveVoterForkTest, StatusRecommendsNoRemovalBesideAnEmptyVoter) {

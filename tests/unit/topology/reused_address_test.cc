@@ -2,7 +2,9 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "cluster/messages.h"
 #include "cluster/start_progress.h"
+#include "cluster/transport.h"
 #include "unit/topology/safety_fixture.h"
 
 namespace widecore::replication {
@@ -35,6 +37,34 @@ TEST_F(ReusedAddressTest, RemovalReleasesAMovedNodeThatWaitsForTheDeadOne) {
   start_node(3);
   simulation_.run_for(20s);
   ASSERT_FALSE(is_serving(3));
+  ASSERT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
+  wait_for_recovery(3);
+  EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
+}
+
+// The request is the first step of a removal whose coordinator then stops.
+TEST_F(ReusedAddressTest, UncommittedRemovalLetsNoMovedNodeServe) {
+  start_cluster({1, 1, 1, 1, 1});
+  write_all_keys(1);
+  simulation_.run_for(10s);
+  const NodeId moved_id = get_node_id(3);
+  const NodeId dead_id = get_node_id(4);
+  for (const size_t index : {3, 4}) stop_node(index);
+  simulation_.swap_addresses(*machines_[3], simulation_.add_machine());
+  start_node(3);
+  simulation_.run_for(20s);
+  const int failure_count = count_failed_reads(0, ConsistencyLevel::quorum, 1);
+  ASSERT_GT(failure_count, 0);
+  ASSERT_OK(run_on_node(0, 0, [&](auto& node) -> Task<Result<std::monostate>> {
+    cluster::Transport transport(*node.rpc);
+    transport.set_cluster_id(get_topology().cluster_id);
+    cluster::LostNodesRequest request;
+    request.nodes.push_back(dead_id);
+    co_return co_await transport.call(get_topology().nodes[moved_id].get_endpoint(), request, 1s);
+  }));
+  simulation_.run_for(20s);
+  EXPECT_FALSE(is_serving(3));
+  EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 1), failure_count);
   ASSERT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
   wait_for_recovery(3);
   EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
