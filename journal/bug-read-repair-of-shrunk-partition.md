@@ -32,9 +32,8 @@ the large reads for each page, and timed out. A core now remembers up to 1,024, 
 
 **Cost.** Such a read transfers up to 7.5 MiB more from each replica, and a core runs few of them at a time. A repair compares the first 256 KiB of a large, differing partition twice.
 
-**Still open.** Versions above 4 MiB count as large: paging through them in a read would make slices behind a large deletion time out. Pulls do not merge first (`PullIsolationTest.KnownIssue*`).
+**Still open.** Versions above 4 MiB count as large: paging through them in a read would make slices behind a large deletion time out.
 If the partition changes during each of a repair's four merges, the last is stored, and can hold a part of a batch that arrived during it.
-A repair of two replicas, as after a dropped backlog, does not see deletions that only a third has, so their merge can exceed the limit. An independent model that tested this fix found that;
-no fix was attempted. `PairwiseRepairTest.KnownIssue*` is its expected failure.
+Pulls and repairs of two replicas had the same defect, and were [fixed later](bug-pull-splits-batch.md).
 
 **Tests.** `ShrunkPartitionTest.*`, `ShrunkPartitionRepairTest.*` and `LargeVersionsTest.*`, whose `KnownIssue` test is an expected failure.

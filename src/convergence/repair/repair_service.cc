@@ -137,6 +137,10 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
         co_return make_error(ErrorCode::not_ready, "a replica is copying tokens {} to {}",
                              span.first, span.last);
       }
+      std::vector<NodeId> uncompared_replicas = select_peers(replicas, local_node, std::nullopt);
+      std::erase_if(uncompared_replicas, [&](NodeId node) {
+        return is_gaining(node) || std::ranges::count(peers, node) != 0;
+      });
       for (const auto& [table_name, table] : keyspace->tables) {
         if (std::ranges::count(table_ids, table->table_id) == 0) continue;
         const SliceJob job{
@@ -145,6 +149,8 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
             .gc_grace_seconds = static_cast<WallSeconds>(table->options.gc_grace_seconds),
             .span = span,
             .local_node = local_node,
+            .uncompared_replicas = uncompared_replicas,
+            .placement_epoch = metadata->get_topology().placement_epoch,
             .has_all_replicas = peers.size() + 1 == replicas.size(),
             .max_bytes_per_second = scope.max_bytes_per_second,
             .backlog = scope.backlog};

@@ -1,5 +1,6 @@
 #include "convergence/repair/slice_synchronizer.h"
 
+#include "cluster/cluster_service.h"
 #include "convergence/purge/purge_messages.h"
 #include "model/merge.h"
 #include "replication/read/reconciliation.h"
@@ -105,24 +106,15 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
   const Semaphore::Permit permit = co_await context_.initiated_steps.acquire();
   const uint32_t chunk_bytes = context_.options.chunk_bytes;
   const replication::PurgeHooks& purge_hooks = context_.coordinator.get_purge_hooks();
-  const bool accepts_incomplete_data =
-      job_.mode != RepairMode::repair && job_.mode != RepairMode::compare;
   Step step{
       .selection = {bounds_, 2 * chunk_bytes, get_random()(),
-                    accepts_incomplete_data && job_.mode != RepairMode::pull_complete,
+                    job_.mode == RepairMode::pull || job_.mode == RepairMode::inclusion,
                     job_.backlog},
       .stamp = {.source = replication::MutationSource::repair,
                 .creation_time = get_wall_seconds(),
                 .purge_epoch = purge_hooks.get_range_purge_epoch(job_.span.first, job_.span.last)}};
   const uint32_t local_limit = is_streaming_ ? chunk_bytes / kStreamingChunkDivisor : chunk_bytes;
-  // A recovering core is then no source, whatever its state.
-  CO_ASSIGN_OR_RETURN(
-      DataChunk chunk,
-      co_await (accepts_incomplete_data
-                    ? load_chunk(context_.store, purge_hooks, bounds_, local_limit,
-                                 storage::LostSpanPolicy::fail, context_.get_row_part_bytes(),
-                                 context_.must_repeat_static_cells())
-                    : context_.load_source_chunk({bounds_, local_limit})));
+  CO_ASSIGN_OR_RETURN(DataChunk chunk, co_await load_local_chunk(bounds_, local_limit));
   if (chunk.cut) step.selection.bounds.end = chunk.cut;
   step.selection.bounds.completes_last_partition = is_writing();
   step.local = co_await FragmentSet::build(std::move(chunk.partitions), step.selection.seed);
@@ -160,6 +152,17 @@ Task<Result<size_t>> SliceSynchronizer::run_step() {
   if (end) bounds_.start = std::move(*end);
   bounds_.end.reset();
   co_return byte_count;
+}
+
+Task<Result<DataChunk>> SliceSynchronizer::load_local_chunk(const ChunkBounds& bounds,
+                                                            uint32_t byte_limit) {
+  if (job_.mode == RepairMode::repair || job_.mode == RepairMode::compare) {
+    co_return co_await context_.load_source_chunk({bounds, byte_limit});
+  }
+  // A recovering core is no source in the other modes, whatever its state.
+  co_return co_await load_chunk(context_.store, context_.coordinator.get_purge_hooks(), bounds,
+                                byte_limit, storage::LostSpanPolicy::fail,
+                                context_.get_row_part_bytes(), context_.must_repeat_static_cells());
 }
 
 Task<Result<SliceSynchronizer::PeerDifference>> SliceSynchronizer::compare_with_peer(
@@ -233,19 +236,22 @@ Task<Result<>> SliceSynchronizer::deliver_differences(const Step& step) {
     missing_data.push_back(co_await merge_equal_partitions(
         co_await select_missing_data(step, destination, fragment_count)));
   }
+  // A replica that is recovering serves no reads, and passes nothing on.
+  const auto is_destination_serving = [this] {
+    return !is_pull_mode(job_.mode) || context_.coordinator.get_recovery_hooks().can_serve_reads(
+                                           job_.table_id, job_.span.first, job_.span.last);
+  };
   for (const ChunkData& data : missing_data) {
     for (const ChunkPartition& partition : data) {
-      if (job_.mode != RepairMode::repair || !is_split_partition(step, partition)) continue;
+      if (!is_split_partition(step, partition) || !is_destination_serving()) continue;
       CO_RETURN_IF_ERROR(co_await deliver_small_merge(step, partition));
     }
     co_await yield_if_needed();
   }
   const auto is_cut = [](const PeerDifference& difference) { return difference.cut.has_value(); };
-  // A replica that is recovering passes nothing on.
   const bool needs_whole_partitions =
       is_pull_mode(job_.mode)
-          ? context_.coordinator.get_recovery_hooks().can_serve_reads(
-                job_.table_id, job_.span.first, job_.span.last)
+          ? is_destination_serving()
           : !job_.has_all_replicas || std::ranges::any_of(step.differences, is_cut);
   std::vector<Task<Result<>>> deliveries;
   for (size_t index = 0; index < destinations.size(); ++index) {
@@ -293,17 +299,13 @@ Task<Result<>> SliceSynchronizer::deliver_small_merge(const Step& step, const Ch
       merged_partitions_.begin(),
       merged_partitions_.lower_bound({bounds_.start.token, bounds_.start.key}));
   if (merged_partitions_.contains({key.token, key.key})) co_return {};
-  // If one read has a part of a concurrent batch, the next has all of it. So two equal results
-  // have only whole batches.
-  std::optional<ByteBuffer> merged;
-  for (int read_count = 0; read_count < kMaxMergeReadCount; ++read_count) {
-    const std::optional<ByteBuffer> previous = std::move(merged);
-    CO_ASSIGN_OR_RETURN(merged, co_await read_small_merge(step, key));
-    if (!merged || (previous && previous->view() == merged->view())) break;
-  }
+  CO_ASSIGN_OR_RETURN(std::optional<ByteBuffer> merged,
+                      co_await read_stable_merge(step, key, job_.peers));
+  if (!merged && !uncompared_replicas_.empty()) merged = co_await try_merge_all_replicas(step, key);
   if (merged && !merged->empty()) {
     std::vector<Task<Result<>>> deliveries;
-    for (size_t index = 0; index <= job_.peers.size(); ++index) {
+    const size_t first_index = is_pull_mode(job_.mode) ? job_.peers.size() : 0;
+    for (size_t index = first_index; index <= job_.peers.size(); ++index) {
       ChunkData data;
       data.push_back({key.token, key.key, ByteBuffer(merged->view())});
       deliveries.push_back(
@@ -316,8 +318,47 @@ Task<Result<>> SliceSynchronizer::deliver_small_merge(const Step& step, const Ch
   co_return {};
 }
 
-Task<Result<std::optional<ByteBuffer>>> SliceSynchronizer::read_small_merge(
+// Only an uncompared replica may have the deletions that make the partition small.
+Task<std::optional<ByteBuffer>> SliceSynchronizer::try_merge_all_replicas(
     const Step& step, const ChunkPartition& key) {
+  const auto metadata = context_.cluster.get_metadata();
+  // A former replica can have rows whose tombstones have been purged.
+  if (metadata->get_topology().placement_epoch != job_.placement_epoch) co_return std::nullopt;
+  const uint64_t offset = get_stripe_offset(key.token, job_.slice.ignore_msb);
+  std::vector<RepairPeer> sources = job_.peers;
+  for (const NodeId id : uncompared_replicas_) {
+    if (!context_.cluster.is_node_up(id) || !metadata->get_topology().is_active(id)) continue;
+    const cluster::NodeInfo& node = metadata->get_node(id);
+    sources.push_back({id, node.get_endpoint(get_core_at_offset(offset, node.core_count))});
+  }
+  if (sources.size() == job_.peers.size()) co_return std::nullopt;
+  Step complete_step{step.selection, step.stamp};
+  complete_step.selection.accepts_incomplete_data = false;
+  // The slice can span several cores of those replicas.
+  StripeSlice& slice = complete_step.selection.bounds.slice;
+  slice.first_offset = slice.last_offset = offset;
+  Result<std::optional<ByteBuffer>> merged =
+      co_await read_stable_merge(complete_step, key, sources);
+  if (merged) co_return std::move(*merged);
+  uncompared_replicas_.clear();
+  co_return std::nullopt;
+}
+
+// If one read has a part of a concurrent batch, the next has all of it. So two equal results
+// have only whole batches.
+Task<Result<std::optional<ByteBuffer>>> SliceSynchronizer::read_stable_merge(
+    const Step& step, const ChunkPartition& key, std::span<const RepairPeer> sources) {
+  std::optional<ByteBuffer> merged;
+  for (int read_count = 0; read_count < kMaxMergeReadCount; ++read_count) {
+    const std::optional<ByteBuffer> previous = std::move(merged);
+    CO_ASSIGN_OR_RETURN(merged, co_await read_small_merge(step, key, sources));
+    if (!merged || (previous && previous->view() == merged->view())) break;
+  }
+  co_return merged;
+}
+
+Task<Result<std::optional<ByteBuffer>>> SliceSynchronizer::read_small_merge(
+    const Step& step, const ChunkPartition& key, std::span<const RepairPeer> sources) {
   const DataBoundary end{key.token, key.key, std::string(kMaxPosition)};
   const uint32_t chunk_bytes = context_.options.chunk_bytes;
   Step page{step.selection, step.stamp};
@@ -338,16 +379,15 @@ Task<Result<std::optional<ByteBuffer>>> SliceSynchronizer::read_small_merge(
   };
   // Each page but the last has `chunk_bytes` on some participant.
   const size_t max_page_count =
-      (job_.peers.size() + 1) * replication::kMaxAtomicVersionBytes / chunk_bytes + 1;
+      (sources.size() + 1) * replication::kMaxAtomicVersionBytes / chunk_bytes + 1;
   for (size_t page_count = 0; page_count < max_page_count; ++page_count) {
     bounds.end = end;
-    CO_ASSIGN_OR_RETURN(DataChunk chunk,
-                        co_await context_.load_source_chunk({bounds, chunk_bytes}));
+    CO_ASSIGN_OR_RETURN(DataChunk chunk, co_await load_local_chunk(bounds, chunk_bytes));
     if (chunk.cut) bounds.end = chunk.cut;
     page.local = co_await FragmentSet::build(std::move(chunk.partitions), page.selection.seed);
     co_await add_parts(page.local.get_partitions());
     DataBoundary page_end = *bounds.end;
-    for (const RepairPeer& peer : job_.peers) {
+    for (const RepairPeer& peer : sources) {
       CO_ASSIGN_OR_RETURN(const PeerDifference version, co_await compare_with_peer(page, peer));
       if (version.cut) page_end = std::min(page_end, *version.cut);
       co_await add_parts(version.received.get_partitions());

@@ -20,6 +20,9 @@ struct SliceJob {
   StripeSlice slice;
   NodeId local_node = 0;
   std::vector<RepairPeer> peers;
+  // The other replicas, except gaining ones. Only the merge of a split partition reads from them.
+  std::vector<NodeId> uncompared_replicas{};
+  uint64_t placement_epoch = 0;  // Of the topology in which they are replicas.
   // Whether the local node and `peers` are all the replicas of `span`.
   bool has_all_replicas = false;
   uint64_t max_bytes_per_second = 0;
@@ -55,18 +58,28 @@ class SliceSynchronizer {
 
   // Returns the size of the data that it covered, and advances bounds_.
   Task<Result<size_t>> run_step();
+  Task<Result<DataChunk>> load_local_chunk(const ChunkBounds& bounds, uint32_t byte_limit);
   Task<Result<PeerDifference>> compare_with_peer(const Step& step, const RepairPeer& peer);
   Task<Result<PeerDifference>> fetch_difference(const Step& step, const RepairPeer& peer,
                                                 std::vector<uint64_t> peer_sums);
   Task<Result<>> deliver_differences(const Step& step);
   // Whether `step` has the partition of `key` in several parts, or not all of it.
   bool is_split_partition(const Step& step, const ChunkPartition& key) const;
-  // Gives all participants the merge of their versions of a partition, if that is small.
+  // Gives each replica that the job writes to the merge of a partition's versions, if that is
+  // small.
   Task<Result<>> deliver_small_merge(const Step& step, const ChunkPartition& key);
+  // Like read_stable_merge(), also with `uncompared_replicas_`. A failure returns nothing.
+  Task<std::optional<ByteBuffer>> try_merge_all_replicas(const Step& step,
+                                                         const ChunkPartition& key);
+  // Repeats read_small_merge() until two results are equal, or kMaxMergeReadCount times.
+  Task<Result<std::optional<ByteBuffer>>> read_stable_merge(const Step& step,
+                                                            const ChunkPartition& key,
+                                                            std::span<const RepairPeer> sources);
   // Returns nothing if the merge exceeds kMaxAtomicRepairBytes, or the versions exceed
   // kMaxAtomicVersionBytes on average.
   Task<Result<std::optional<ByteBuffer>>> read_small_merge(const Step& step,
-                                                           const ChunkPartition& key);
+                                                           const ChunkPartition& key,
+                                                           std::span<const RepairPeer> sources);
   // `destination` is an index of job_.peers, or nothing for this core.
   Task<ChunkData> select_missing_data(const Step& step, std::optional<size_t> destination,
                                       uint64_t& fragment_count) const;
@@ -86,6 +99,8 @@ class SliceSynchronizer {
   bool is_streaming_ = false;
   // The tokens and keys for which deliver_small_merge() has run, from bounds_.start on.
   std::set<std::pair<Token, std::string>> merged_partitions_;
+  // Empty after a failed read, so that an unreachable replica delays a slice only once.
+  std::vector<NodeId> uncompared_replicas_ = job_.uncompared_replicas;
   RepairSummary summary_;
 };
 

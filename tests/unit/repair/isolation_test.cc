@@ -229,13 +229,19 @@ class PairwiseRepairTest : public ShrunkPartitionRepairTest {
  protected:
   void SetUp() override {
     core_memory_bytes_ = 64_MiB;  // No log record is flushed and removed.
-    start_cluster({1, 1, 1});
+    start_cluster({1, 1, 3});
     for (size_t index = 0; index < 3; ++index) write_large_rows(index, 1, 1);
     for (int row = 1; row <= 40; ++row) {
       write_to_store(2, "key", storage::encode_changes(std::vector{make_row(row, 2, "small")}));
     }
     const std::vector batch{make_row(0, 3, "first row"), make_row(100, 3, "last row")};
     write_to_store(1, "key", storage::encode_changes(batch));
+  }
+
+  Result<convergence::RepairSummary> repair_first_two_nodes() {
+    const NodeId peer = get_node_id(0);
+    return run_on_node(1, 0,
+                       [&](CoreServices& node) { return node.repair->repair_with_peer(peer); });
   }
 };
 
@@ -245,19 +251,33 @@ TEST_F(PairwiseRepairTest, RepairOfAllReplicasKeepsTheBatchWhole) {
 }
 
 // The merge of nodes 0 and 1 exceeds the limit of atomic repair.
-TEST_F(PairwiseRepairTest, KnownIssueRepairOfTwoReplicasSplitsTheBatch) {
-  const NodeId peer = get_node_id(0);
+TEST_F(PairwiseRepairTest, RepairOfTwoReplicasKeepsTheBatchWhole) {
+  ASSERT_OK(repair_first_two_nodes());
+  expect_whole_batch(0);
+}
+
+TEST_F(PairwiseRepairTest, PullKeepsTheBatchWhole) {
+  const NodeId peer = get_node_id(1);
   ASSERT_OK(
-      run_on_node(1, 0, [&](CoreServices& node) { return node.repair->repair_with_peer(peer); }));
-  int mutation_count = 0;
+      run_on_node(0, 0, [&](CoreServices& node) { return node.repair->pull_from_peer(peer); }));
+  expect_whole_batch(0);
+}
+
+// A known issue: nodes 0 and 1 have the same input as if the partition were large.
+TEST_F(PairwiseRepairTest, KnownIssueRepairBesideAnUnreachableReplicaSplitsTheBatch) {
+  simulation_.isolate_machine(*machines_[2]);
+  ASSERT_OK(repair_first_two_nodes());
+  int partial_mutation_count = 0;
+  bool has_whole_batch = false;
   run_on_node(0, 0, [&](CoreServices& node) {
     return visit_log_records(*node.store, [&](const storage::LogRecord& record) {
       const Bytes partition = record.mutation.partition;
-      mutation_count += partition.contains("first row") || partition.contains("last row");
+      partial_mutation_count += partition.contains("first row") != partition.contains("last row");
+      has_whole_batch |= partition.contains("first row") && partition.contains("last row");
     });
   });
-  ASSERT_GT(mutation_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mutation_count, 1), "mutation_count");
+  ASSERT_GT(partial_mutation_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_whole_batch), "has_whole_batch");
 }
 
 INSTANTIATE_TEST_SUITE_P(Leaders, ShrunkPartitionRepairTest, testing::Range<size_t>(0, 3));

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "convergence/repair/repair_service.h"
 #include "model/partition_format.h"
 #include "storage/log/log_cursor.h"
@@ -12,9 +10,9 @@ using server::CoreServices;
 using storage::Change;
 using PullIsolationTest = RepairFixture;
 
-// A known issue: a pull does not store the merge of two large versions first. Each node has 400 KiB
-// that only the other has deleted or overwritten, and node 0 has missed the batch.
-TEST_F(PullIsolationTest, KnownIssuePullOfALargeVersionSplitsABatch) {
+// Each node has 400 KiB that only the other has deleted or overwritten, and node 0 has missed the
+// batch.
+TEST_F(PullIsolationTest, PullOfALargeVersionKeepsABatchWhole) {
   core_memory_bytes_ = 64_MiB;  // No log record is flushed and removed.
   start_cluster({1, 1, 1});
   const auto make_row = [](int row, Timestamp timestamp, std::string value) {
@@ -36,18 +34,21 @@ TEST_F(PullIsolationTest, KnownIssuePullOfALargeVersionSplitsABatch) {
   ASSERT_OK(
       run_on_node(0, 0, [&](CoreServices& node) { return node.repair->pull_from_peer(peer); }));
   ASSERT_LT(read_from_store(0, "key").size(), 10_KiB);
-  bool has_partial_batch = false;
+  bool has_first_row = false;
+  bool has_last_row = false;
   run_on_node(0, 0, [&](CoreServices& node) -> Task<> {
     const auto cursor = node.store->open_log_cursor(1);
     while (const auto batch = (co_await cursor->read_next_batch()).value()) {
       storage::LogRecordCursor records(*batch);
       for (storage::LogRecord record; records.read_next(record);) {
         const Bytes partition = record.mutation.partition;
-        has_partial_batch |= partition.contains("first row") != partition.contains("last row");
+        has_first_row |= partition.contains("first row");
+        has_last_row |= partition.contains("last row");
+        EXPECT_EQ(has_first_row, has_last_row);
       }
     }
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_partial_batch), "has_partial_batch");
+  EXPECT_TRUE(has_first_row);
 }
 
 }  // namespace
