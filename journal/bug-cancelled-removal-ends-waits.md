@@ -22,4 +22,7 @@ A cancellation restricts it again and resumes the verification. The end of the r
 The start of a removal is itself an entry. It takes the index of the lost one, and the voters cannot tell a rolled-back disk from an intact one without the missing node. Refusing the cancellation was rejected:
 the entry is overwritten by then, and with intact logs a cancellation can be the only way to [keep a write](bug-rebuild-during-cancelled-removal.md).
 
+Unlike an [interrupted operation](bug-stopped-successor-ends-wait.md), this one is committed, so no rule about first entries covers it. Nor can the returning node propose its lost entries again:
+the new log may have given their table and column ids to other objects, which have rows by then.
+
 **Tests.** `RollbackDuringRemovalTest.*`. Its `KnownIssue*` and `InterruptedRemovalTest.KnownIssueCancellation*` are expected failures.

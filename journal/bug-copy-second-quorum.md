@@ -10,7 +10,7 @@ healing, each table had the rows of the other.
 **Fix.** It now waits like an [empty successor](bug-successor-second-quorum.md), also for the voters, before it votes or serves. Two rules keep ordinary moves working:
 
 - It claims its address first, because nodes that have all moved find each other only by their claims.
-- It does not wait for a member whose successor asks to join, or that is being removed. Those need its vote, so a StatefulSet that lost one volume would never start.
+- It [votes](bug-interrupted-removal-ends-fence.md) for the succession or removal of a member that it waits for. Otherwise a StatefulSet that lost one volume would never start.
 
 A third rule omitted the wait if a peer had seen the earlier process drain. It was unsafe, because that process can restart behind the partition, and is removed.
 

@@ -24,7 +24,6 @@ that have answered, and ignores the versions in their later answers.
 **Cost.** `RaftMessage` and `LostNodesRequest` each have an appended field; no stored format changes. A removal that passes its check but finds no leader reports an unknown outcome
 instead of Unavailable, since a voter may still commit it.
 
-**What remains.** The join request of an empty node with a member's identity still ends the wait at once. Its admission needs the address claims that a leader fetches, because the member may have moved, so it is no first entry.
-`InterruptedRemovalTest.KnownIssueSuccessor*` is an expected failure. A moved node also still stops fencing its earlier process when a removal passes the check, as the expected failure `AddressChangeTest.KnownIssue*` shows.
+Later fixes extended this to [empty successors](bug-stopped-successor-ends-wait.md) and to [moved nodes](bug-interrupted-removal-ends-fence.md).
 
 **Tests.** `InterruptedRemovalTest.*`, `InterruptedElectionTest.*`, `FiveVoterForkTest.RemovalOfBothDeadVotersEndsTheWaitOfTheOthers`.
