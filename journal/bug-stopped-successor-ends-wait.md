@@ -19,3 +19,4 @@ If the longest log is on a voter of a build without this fix, the admission may 
 A voter that has lost only its `metadata` file asks to join under its own server id. No entry follows such a request, and the voter starts only with a quorum, so its request still ends the wait. Both cases need a second damaged disk beside the rolled-back one.
 
 **Tests.** `InterruptedRemovalTest.*Successor*`. For availability: `InterruptedAdmissionTest.*`, `FiveVoterForkTest.RestartedVotersAdmit*` and `JoinRequestDisplacesNoRemoval`.
+Expected failures: `MetadataForkTest.KnownIssueVoter*` and `InterruptedRemovalTest.KnownIssueAdmitted*`.

@@ -538,6 +538,24 @@ TEST_P(InterruptedAdmissionTest, SuccessorIsAdmittedAfterARestartOfAllNodes) {
 
 INSTANTIATE_TEST_SUITE_P(SaveCounts, InterruptedAdmissionTest, testing::Range(1, 13));
 
+// A known issue: node 2 starts only with a quorum, although its `raft` file has the change.
+TEST_F(MetadataForkTest, KnownIssueVoterWithoutMetadataEndsTheWait) {
+  nodes[0].machine->cut_power();
+  const auto old_disk = nodes[1].machine->get_disk().take_snapshot();
+  ASSERT_OK(create_keyspace(2, "acknowledged"));
+  for (const size_t index : {1, 2}) nodes[index].machine->cut_power();
+  nodes[1].machine->get_disk().restore_snapshot(old_disk);
+  nodes[2].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
+  restart_nodes({0, 1, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
+}
+
+// A known issue: the admission has overwritten the acknowledged entry.
+TEST_F(InterruptedRemovalTest, KnownIssueAdmittedSuccessorOverwritesAChange) {
+  ASSERT_OK(cluster.wait_for_start(start_successor()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
+}
+
 // A known issue: the entry that starts the removal has overwritten the acknowledged one.
 TEST_F(InterruptedRemovalTest, KnownIssueCancellationRestoresNoOverwrittenChange) {
   ASSERT_OK(change_topology(2, removal));
