@@ -10,8 +10,10 @@
 The check of a single mutation is unchanged, because a drop there leaves a batch partial.
 
 **Open.** A deletion from before the batch's arrival may cover its timestamps, and be purged within the grace period of the batch. An interrupted replay stays partial if the option is lowered meanwhile.
-So it can after a raise or a restore, since the recorded horizon is the greatest of a node's ranges. Dropping every batch that a round has passed was rejected by reasoning:
-rounds of 0.1.0 also pass batches that have begun.
+So it can after a raise or a restore, since the recorded horizon is the greatest of a node's ranges.
+
+**Failed attempt.** The check before a replay dropped every batch that a horizon had passed, whatever the grace period. No row with old timestamps returned. But rounds of 0.1.0 also pass batches that have begun:
+`BatchPassesTheFenceOfAnEarlierReleaseWithinTheGracePeriod` was left with 73 of a batch's 100 rows, so the change was undone. The rule would need a purge state that records which rounds have settled the batch logs. That was not built.
 
 **Tests.** `BatchPurgeTest.RecordOnAReturningDiskResurrectsNothingAfterTheGracePeriodIsRaised`. Expected failures: `KnownIssueRecordWithOldTimestampsOnAReturningDiskResurrectsRows` and
 `KnownIssueInterruptedReplayStaysPartialAfterTheGracePeriodIsLowered`.

@@ -17,6 +17,7 @@ If the longest log is on a voter of a build without this fix, the admission may 
 
 **What remains.** A successor that stops within about 0.7 s before the election is admitted, like one that stops after it. A committed admission declares the member's disk lost, so it overwrites a change that only that disk has.
 A voter that has lost only its `metadata` file asks to join under its own server id. No entry follows such a request, and the voter starts only with a quorum, so its request still ends the wait. Both cases need a second damaged disk beside the rolled-back one.
+That voter could fetch the state from any member instead, and vote. This was not built: it could save an outdated state and restart with it, having forgotten table changes that it has confirmed.
 
 **Tests.** `InterruptedRemovalTest.*Successor*`. For availability: `InterruptedAdmissionTest.*`, `FiveVoterForkTest.RestartedVotersAdmit*` and `JoinRequestDisplacesNoRemoval`.
 Expected failures: `MetadataForkTest.KnownIssueVoter*` and `InterruptedRemovalTest.KnownIssueAdmitted*`.
