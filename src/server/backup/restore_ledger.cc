@@ -19,6 +19,9 @@ namespace {
 
 using Receipts = std::vector<RestoreReceipt>;
 using convergence::PermanentLosses;
+using TokenSpans = std::vector<storage::TokenSpan>;
+// The lost spans that each node has yet to rebuild. Each lies within one ring range.
+using PendingLosses = std::map<TableId, std::map<NodeId, TokenSpans>>;
 
 constexpr RecordFormat kFormat{"WCRESTOR", 4};
 constexpr Duration kQueryTimeout = 10s;
@@ -42,7 +45,10 @@ struct ReceiptCopy {
 struct PendingLossQuery {
   static constexpr rpc::Verb kVerb{246, rpc::Lane::bulk, SchedulingClass::scan};
   using Response = PermanentLosses;
-  WIDECORE_FIELDS()
+
+  // If false, or if the receiver predates this field, it omits the spans that have another replica.
+  bool includes_shared_spans = false;
+  WIDECORE_FIELDS(includes_shared_spans)
 };
 
 // One copy of a snapshot may be corrupt, and another intact.
@@ -100,20 +106,21 @@ Task<Result<>> fetch_losses(CoreServices& services, rpc::Endpoint peer, Permanen
   co_return Result<>();
 }
 
-// Returns the local losses of spans without another replica, which reach the purge state only with
-// accept-data-loss. Their ids are new, so they count as later than every restore.
-PermanentLosses list_pending_losses(CoreServices& services) {
+// Returns the local losses, which reach the purge state only with their rebuild.
+PermanentLosses list_pending_losses(CoreServices& services, bool includes_shared_spans) {
   const std::vector<convergence::Loss>& local_losses =
       services.recovery->get_context().state.losses;
   if (local_losses.empty()) return {};
   auto spans = convergence::list_replicated_spans(*services.cluster->get_metadata());
-  std::erase_if(spans, [](const convergence::ReplicatedSpan& span) {
+  std::erase_if(spans, [&](const convergence::ReplicatedSpan& span) {
     return span.current_replica_count == 0 ||
-           span.other_replicas.size() > span.gaining_replicas.size();
+           (!includes_shared_spans && span.other_replicas.size() > span.gaining_replicas.size());
   });
-  std::map<TableId, std::vector<storage::TokenSpan>> spans_by_table;
+  std::map<TableId, TokenSpans> spans_by_table;
   for (const convergence::Loss& loss : convergence::split_losses(local_losses, spans)) {
-    spans_by_table[loss.table_id].push_back(loss.span);
+    TokenSpans& lost_spans = spans_by_table[loss.table_id];
+    // Several cores may have lost the span.
+    if (lost_spans.empty() || lost_spans.back() != loss.span) lost_spans.push_back(loss.span);
   }
   PermanentLosses losses;
   for (auto& [table_id, lost_spans] : spans_by_table) {
@@ -122,17 +129,75 @@ PermanentLosses list_pending_losses(CoreServices& services) {
   return losses;
 }
 
+void add_pending_losses(PendingLosses& pending_losses, NodeId node, const PermanentLosses& losses) {
+  for (const auto& [id, loss] : losses) {
+    for (const TableId table_id : loss.table_ids) {
+      std::ranges::copy(loss.spans, std::back_inserter(pending_losses[table_id][node]));
+    }
+  }
+}
+
+TokenSpans intersect_spans(const TokenSpans& left, const TokenSpans& right) {
+  TokenSpans intersection;
+  for (const storage::TokenSpan span : left) {
+    for (const storage::TokenSpan other : right) {
+      const storage::TokenSpan part = span.intersect_with(other);
+      if (!part.is_empty() && std::ranges::count(intersection, part) == 0) {
+        intersection.push_back(part);
+      }
+    }
+  }
+  return intersection;
+}
+
+// Returns the parts of `spans_by_node` that all current replicas have lost, except for dead ones
+// that are being removed.
+Task<TokenSpans> list_spans_without_intact_replica(
+    const cluster::ClusterMetadata& metadata, const ReplicaMap& replica_map,
+    const std::map<NodeId, TokenSpans>& spans_by_node) {
+  TokenSpans lost_spans;
+  for (const auto& [node, spans] : spans_by_node) {
+    for (const storage::TokenSpan span : spans) {
+      TokenSpans parts{span};
+      for (const NodeId replica : replica_map.get_replicas(span.last)) {
+        if (replica == node || !metadata.get_node(replica).is_participant()) continue;
+        const auto other = spans_by_node.find(replica);
+        parts = other == spans_by_node.end() ? TokenSpans() : intersect_spans(parts, other->second);
+      }
+      std::ranges::copy(parts, std::back_inserter(lost_spans));
+      co_await yield_if_needed();
+    }
+  }
+  co_return lost_spans;
+}
+
+// Adds the `pending_losses` that a rebuild will record as permanent to `losses`. Their ids are new,
+// so they count as later than every restore.
+Task<> add_unrecoverable_losses(std::shared_ptr<const cluster::ClusterMetadata> metadata,
+                                const PendingLosses& pending_losses, PermanentLosses& losses) {
+  for (const auto& table : list_tables(metadata->get_schema())) {
+    const auto entry = pending_losses.find(table->table_id);
+    if (entry == pending_losses.end()) continue;
+    const auto replica_map = metadata->find_replica_map(table->keyspace);
+    TokenSpans spans =
+        co_await list_spans_without_intact_replica(*metadata, *replica_map, entry->second);
+    if (!spans.empty()) losses[get_random()()] = {{table->table_id}, std::move(spans)};
+  }
+}
+
 // The pending losses are fetched first, so that one which is accepted meanwhile is not missed.
-Task<Result<Receipts>> fetch_receipts_and_losses(CoreServices& services, rpc::Endpoint peer,
+Task<Result<Receipts>> fetch_receipts_and_losses(CoreServices& services, cluster::NodeInfo node,
+                                                 PendingLosses& pending_losses,
                                                  PermanentLosses& losses) {
-  Result<PermanentLosses> pending_losses =
-      co_await services.rpc->call(peer, PendingLossQuery(), get_monotonic_time() + kQueryTimeout);
-  if (pending_losses) {
-    losses.merge(*pending_losses);
-  } else if (pending_losses.error().code == ErrorCode::timeout ||
+  const rpc::Endpoint peer = node.get_endpoint();
+  const Result<PermanentLosses> response = co_await services.rpc->call(
+      peer, PendingLossQuery{.includes_shared_spans = true}, get_monotonic_time() + kQueryTimeout);
+  if (response) {
+    add_pending_losses(pending_losses, node.id, *response);
+  } else if (response.error().code == ErrorCode::timeout ||
              services.rpc->get_peer(peer, rpc::Lane::bulk).get_protocol_version() >=
                  kPendingLossProtocolVersion) {
-    co_return std::unexpected(pending_losses.error());
+    co_return std::unexpected(response.error());
   }
   CO_RETURN_IF_ERROR(co_await fetch_losses(services, peer, losses));
   co_return co_await services.rpc->call(peer, ReceiptQuery(), get_monotonic_time() + kQueryTimeout);
@@ -173,8 +238,8 @@ RestoreLedger::RestoreLedger(Node& node) : node_(node) {
   node.get_services().rpc->register_call_handler<ReceiptCopy>(
       [this](rpc::Endpoint, ReceiptCopy copy) { return store_receipt(std::move(copy.receipt)); });
   node.get_services().rpc->register_call_handler<PendingLossQuery>(
-      [this](rpc::Endpoint, PendingLossQuery) -> Task<Result<PermanentLosses>> {
-        co_return list_pending_losses(node_.get_services());
+      [this](rpc::Endpoint, PendingLossQuery query) -> Task<Result<PermanentLosses>> {
+        co_return list_pending_losses(node_.get_services(), query.includes_shared_spans);
       });
 }
 
@@ -244,12 +309,15 @@ Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
   CO_ASSIGN_OR_RETURN(collected.receipts, co_await load_receipts());
   CoreServices& services = node_.get_services();
   PermanentLosses losses = services.purge_gate->get_state().get_permanent_losses();
-  losses.merge(list_pending_losses(services));
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  PendingLosses pending_losses;
+  add_pending_losses(pending_losses, metadata->get_local_node_id(),
+                     list_pending_losses(services, /*includes_shared_spans=*/true));
   std::vector<IpAddress> addresses;
   std::vector<Task<Result<Receipts>>> queries;
-  for (const cluster::NodeInfo& peer : list_queried_peers(*services.cluster->get_metadata())) {
+  for (const cluster::NodeInfo& peer : list_queried_peers(*metadata)) {
     addresses.push_back(peer.address.ip);
-    queries.push_back(fetch_receipts_and_losses(services, peer.get_endpoint(), losses));
+    queries.push_back(fetch_receipts_and_losses(services, peer, pending_losses, losses));
   }
   auto address = addresses.begin();
   for (Result<Receipts>& response : co_await when_all(std::move(queries))) {
@@ -260,6 +328,7 @@ Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
     }
     ++address;
   }
+  co_await add_unrecoverable_losses(metadata, pending_losses, losses);
   co_await invalidate_lost_restores(collected.receipts, losses);
   co_return collected;
 }

@@ -133,6 +133,21 @@ class TwoReplicaReceiptTest : public BackupFixture {
     for (const size_t index : indexes) start_node(index);
     simulation_.run_for(5s);
   }
+
+  void remove_core_directories(const std::vector<size_t>& indexes) {
+    for (const size_t index : indexes) {
+      cluster_.get_machine(index).cut_power();
+      SimulatedDisk& disk = cluster_.get_machine(index).get_disk();
+      for (const std::string& path : disk.list_files("/data")) {
+        if (path.starts_with("/data/core")) disk.remove_file(path);
+      }
+    }
+    cluster_.start_all_nodes();
+    for (const size_t index : indexes) {
+      ASSERT_TRUE(simulation_.run_until([&] { return cluster_.is_serving(index); }, 2min));
+    }
+    simulation_.run_for(20s);
+  }
 };
 
 TEST_F(TwoReplicaReceiptTest, OnlyTheLossOfAllReplicasInvalidatesARestore) {
@@ -145,29 +160,29 @@ TEST_F(TwoReplicaReceiptTest, OnlyTheLossOfAllReplicasInvalidatesARestore) {
   EXPECT_EQ(get_command_error(0, "check-restore", {{"keyspace", "other"}}), "");
 }
 
-// A known issue: a node reports no pending loss of a span that has another replica.
-TEST_F(TwoReplicaReceiptTest, KnownIssuePendingLossOfAllReplicasLeavesARestoreComplete) {
+TEST_F(TwoReplicaReceiptTest, PendingLossBesideAnIntactReplicaLeavesARestoreComplete) {
+  const std::vector<size_t> indexes = find_remote_replicas();
+  simulation_.partition_machines(cluster_.get_machine(indexes[0]),
+                                 cluster_.get_machine(indexes[1]));
+  ASSERT_NO_FATAL_FAILURE(remove_core_directories({indexes[0]}));
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+  EXPECT_FALSE(cluster_.has_recovered(indexes[0]));
+}
+
+TEST_F(TwoReplicaReceiptTest, PendingLossOfAllReplicasInvalidatesARestore) {
   simulation_.run_for(6min);  // Until a purge round has run.
   const std::vector<size_t> indexes = find_remote_replicas();
-  for (const size_t index : indexes) {
-    cluster_.get_machine(index).cut_power();
-    SimulatedDisk& disk = cluster_.get_machine(index).get_disk();
-    for (const std::string& path : disk.list_files("/data")) {
-      if (path.starts_with("/data/core")) disk.remove_file(path);
-    }
+  ASSERT_NO_FATAL_FAILURE(remove_core_directories(indexes));
+  for (const size_t index : {size_t{0}, indexes[0]}) {
+    EXPECT_THAT(get_command_error(index, "check-restore"),
+                testing::HasSubstr("Missing token ranges"));
   }
-  cluster_.start_all_nodes();
-  for (const size_t index : indexes) {
-    ASSERT_TRUE(simulation_.run_until([&] { return cluster_.is_serving(index); }, 2min));
-  }
-  simulation_.run_for(20s);
-  const std::string error = get_command_error(0, "check-restore");
   ASSERT_FALSE(cluster_.has_recovered(indexes[0]) || cluster_.has_recovered(indexes[1]));
   // The first command accepts the loss, but its repair fails beside the other recovering replica.
   for (const size_t index : indexes) std::ignore = run_command(index, "accept-data-loss");
   for (const size_t index : indexes) start_node(index);
   ASSERT_LT(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error, ""), "error");
+  EXPECT_THAT(get_command_error(0, "check-restore"), testing::HasSubstr("Missing token ranges"));
 }
 
 // A known issue: a source that has not verified its disk reports a total loss.
