@@ -87,6 +87,11 @@ Test: `DelayedTruncationTest.DiscardsNothingAfterItsKeyspaceWasDroppedAndCreated
 
 ## Only the CREATE KEYSPACE has a timestamp
 
-**Open.** A delayed `TRUNCATE` or `DROP TABLE` is not compared with the last `CREATE` of its keyspace, so it discards rows if no other later statement had a timestamp.
-That comparison was rejected without an attempt: a client with a slow clock could not truncate or drop its own table in a keyspace that another client has just created.
-`DelayedKeyspaceTest.KnownIssueTruncationFromBeforeTheKeyspaceDiscardsRows` is an expected failure.
+**Symptom.** A delayed `TRUNCATE` or `DROP` of a table or column discarded rows if no later statement but the `CREATE` of its keyspace had a timestamp.
+
+**Fix.** The statement is compared with that `CREATE` too.
+
+**Cost.** A client with a slow clock cannot truncate or drop even its own table in a keyspace that another client has created within that error. Its statement equals a delayed one.
+Two tests of `DelayedTruncationTest` sent such a statement, so their keyspace is now created without a timestamp.
+
+**Tests.** `DelayedKeyspaceTest.*`.

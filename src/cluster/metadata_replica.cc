@@ -33,6 +33,7 @@ MetadataReplica::MetadataReplica(MetadataState state, std::optional<PendingRemov
       transport_(transport),
       storage_(storage),
       publisher_(publisher) {
+  state_.creations.estimate_missing_entries(*state_.schema);
   apply_address_claims();
 }
 
@@ -52,7 +53,7 @@ void MetadataReplica::install_state(MetadataState state) {
   if (state.epoch <= state_.epoch) return;
   removals_.record_removals({state_.schema, state_.topology}, *state.schema);
   // The state of an earlier release has no creations.
-  state.creations.add_missing_entries(state_.creations, *state.schema);
+  state.creations.add_missing_entries(state_.creations, *state_.schema, *state.schema);
   state_ = std::move(state);
   apply_address_claims();
   recent_entries_.clear();

@@ -31,6 +31,20 @@ void record_truncation(Creation& contents, Creation truncation) {
   }
 }
 
+// For an object that an unknown entry may have created or emptied. The epoch stays a lower bound,
+// because a greater one could make a TRUNCATE count as redundant.
+void estimate_creation(Creation& creation) {
+  record_truncation(creation, {creation.epoch, get_wall_microseconds()});
+}
+
+bool is_unknown(const Creation& creation) {
+  return creation.epoch == 0 && !creation.client_timestamp;
+}
+
+void estimate_if_unknown(Creation& creation) {
+  if (is_unknown(creation)) estimate_creation(creation);
+}
+
 }  // namespace
 
 void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& change,
@@ -60,14 +74,50 @@ void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& 
   }
 }
 
-void CreationIndex::add_missing_entries(const CreationIndex& older, const Schema& schema) {
+void CreationIndex::add_missing_entries(const CreationIndex& older, const Schema& old_schema,
+                                        const Schema& schema) {
   for (const auto& [keyspace_name, older_keyspace] : older.keyspaces_) {
     if (schema.find_keyspace(keyspace_name) == nullptr) continue;
     KeyspaceEntry& keyspace = keyspaces_[keyspace_name];
-    if (keyspace.keyspace.epoch == 0) keyspace.keyspace = older_keyspace.keyspace;
-    for (const auto& [name, table] : older_keyspace.tables) {
-      if (schema.find_table(keyspace_name, name) != nullptr)
-        keyspace.tables.try_emplace(name, table);
+    bool has_retained_table = false;
+    for (const auto& [name, older_entry] : older_keyspace.tables) {
+      const auto old_table = old_schema.find_table(keyspace_name, name);
+      const auto table = schema.find_table(keyspace_name, name);
+      if (old_table == nullptr || table == nullptr) continue;
+      has_retained_table |= table->uuid == old_table->uuid;
+      const auto [position, is_missing] = keyspace.tables.try_emplace(name, older_entry);
+      TableEntry& entry = position->second;
+      if (table->table_id == old_table->table_id &&
+          table->next_column_id == old_table->next_column_id) {
+        // An estimate must not replace a known creation.
+        if (entry.table.epoch < older_entry.table.epoch) entry.table = older_entry.table;
+        if (entry.contents.epoch < older_entry.contents.epoch)
+          entry.contents = older_entry.contents;
+        entry.added_columns.insert(older_entry.added_columns.begin(),
+                                   older_entry.added_columns.end());
+      } else if (is_missing) {
+        estimate_creation(entry.table);
+        estimate_creation(entry.contents);
+      }
+    }
+    Creation& creation = keyspace.keyspace;
+    if (creation.epoch == 0 && has_retained_table) {
+      creation = older_keyspace.keyspace;
+    } else if (is_unknown(creation)) {
+      creation = older_keyspace.keyspace;
+      estimate_creation(creation);
+    }
+  }
+  estimate_missing_entries(schema);
+}
+
+void CreationIndex::estimate_missing_entries(const Schema& schema) {
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    KeyspaceEntry& entry = keyspaces_[keyspace_name];
+    estimate_if_unknown(entry.keyspace);
+    for (const auto& [name, table] : keyspace->tables) {
+      estimate_if_unknown(entry.tables[name].table);
+      estimate_if_unknown(entry.tables[name].contents);
     }
   }
 }
@@ -102,13 +152,14 @@ bool CreationIndex::is_superseded(const SchemaChange& change, int64_t client_tim
   const auto has_later_contents = [&](const TableEntry& table) {
     return is_later(table.contents, kMinIndirectDelayMicroseconds);
   };
-  if (const auto* drop = std::get_if<DropKeyspace>(&change)) {
-    const auto entry = keyspaces_.find(drop->keyspace);
-    return entry != keyspaces_.end() &&
-           (is_later(entry->second.keyspace) ||
-            std::ranges::any_of(std::views::values(entry->second.tables), has_later_contents));
+  const QualifiedName target = find_change_target(change).value();
+  const auto keyspace = keyspaces_.find(target.keyspace);
+  if (keyspace == keyspaces_.end()) return false;
+  if (is_later(keyspace->second.keyspace)) return true;
+  if (std::holds_alternative<DropKeyspace>(change)) {
+    return std::ranges::any_of(std::views::values(keyspace->second.tables), has_later_contents);
   }
-  const TableEntry* table = find_table(find_change_target(change).value());
+  const TableEntry* table = find_table(target);
   if (table == nullptr) return false;
   if (std::holds_alternative<TruncateTable>(change)) return is_later(table->contents);
   if (is_later(table->table) || has_later_contents(*table)) return true;

@@ -21,24 +21,30 @@ struct StatementOrigin {
 
 // The log entry that created an object, or last emptied it.
 struct Creation {
-  uint64_t epoch = 0;
+  uint64_t epoch = 0;  // If the entry is unknown, a lower bound.
+  // If the entry is unknown, the time at which a node learned of the object.
   std::optional<int64_t> client_timestamp{};
   WIDECORE_FIELDS(epoch, client_timestamp)
 };
 
-// Has an entry for each existing keyspace, table and added column, unless an earlier version has
-// applied its creation. Only proposers read it, so it may differ between nodes.
+// Has an entry for each existing keyspace, table and added column. It has only estimates for what
+// an earlier version has applied. Only proposers read it, so it may differ between nodes.
 class CreationIndex {
  public:
   // Call for each applied `change`, with the schema from before it.
   void record_change(const Schema& old_schema, const SchemaChange& change, Creation creation);
 
-  // Copies the entries of `older` that this index lacks, for the objects that `schema` has.
-  void add_missing_entries(const CreationIndex& older, const Schema& schema);
+  // Adds what `older`, the index of `old_schema`, knows about the objects that `schema` has, and
+  // estimates the other creations that this index lacks.
+  void add_missing_entries(const CreationIndex& older, const Schema& old_schema,
+                           const Schema& schema);
+  // Dates each keyspace and table of `schema` whose creation is unknown at the current time.
+  void estimate_missing_entries(const Schema& schema);
 
   // Whether a statement that its client sent no earlier than `change` has created an object that
-  // `change` discards, or has preceded its creation. `recent_changes` are the known entries for the
-  // target of `change`. They include a repetition whose object another client has created again.
+  // `change` discards or its keyspace, or has preceded that creation. `recent_changes` are the
+  // known entries for the target of `change`. They include a repetition whose object another client
+  // has created again.
   bool is_superseded(const SchemaChange& change, int64_t client_timestamp,
                      MonotonicTime arrival_time, std::span<const Creation> recent_changes) const;
   // Returns the epoch of the last CREATE or TRUNCATE of `table`, or 0 if that is unknown.

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "client/result_set.h"
 #include "protocol/handshake.h"
@@ -26,21 +26,38 @@ class DelayedKeyspaceTest : public testing::Test, protected ClusterFixture {
     };
     return simulation.run_task(client, send_request).message;
   }
+
+  // Only the CREATE KEYSPACE has a client timestamp.
+  void SetUp() override {
+    cluster.start_all_nodes();
+    simulation.run_for(20s);
+    ASSERT_OK(
+        execute_query("CREATE KEYSPACE ks WITH replication = "
+                      "{'class': 'SimpleStrategy', 'replication_factor': 3}",
+                      0s));
+    ASSERT_OK(execute_query("CREATE TABLE ks.t (k int PRIMARY KEY, v int)"));
+    ASSERT_OK(execute_query("INSERT INTO ks.t (k) VALUES (1)"));
+  }
+
+  size_t count_rows() {
+    return client::ResultSet::decode(execute_query("SELECT v FROM ks.t").value())->get_row_count();
+  }
 };
 
-// An expected failure: see journal/bug-late-schema-statement.md.
-TEST_F(DelayedKeyspaceTest, KnownIssueTruncationFromBeforeTheKeyspaceDiscardsRows) {
-  cluster.start_all_nodes();
-  simulation.run_for(20s);
-  ASSERT_OK(execute_query(
-      "CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
-      0s));
-  ASSERT_OK(execute_query("CREATE TABLE ks.t (k int PRIMARY KEY)"));
-  ASSERT_OK(execute_query("INSERT INTO ks.t (k) VALUES (1)"));
-  std::ignore = execute_query("TRUNCATE ks.t", 4s);
-  const size_t row_count =
-      client::ResultSet::decode(execute_query("SELECT k FROM ks.t").value())->get_row_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
+TEST_F(DelayedKeyspaceTest, StatementFromBeforeTheKeyspaceDiscardsNothing) {
+  for (const std::string_view text :
+       {"TRUNCATE ks.t", "ALTER TABLE ks.t DROP v", "DROP TABLE ks.t"}) {
+    const Result<ByteBuffer> response = execute_query(text, 4s);
+    ASSERT_FALSE(response) << text;
+    EXPECT_THAT(response.error().message, testing::HasSubstr("delayed or repeated"));
+  }
+  EXPECT_EQ(count_rows(), 1U);
+}
+
+TEST_F(DelayedKeyspaceTest, SlowClockIsAcceptedOnceItPassesTheCreationOfTheKeyspace) {
+  simulation.run_for(4s);
+  ASSERT_OK(execute_query("TRUNCATE ks.t", 4s));
+  EXPECT_EQ(count_rows(), 0U);
 }
 
 }  // namespace

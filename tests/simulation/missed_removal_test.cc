@@ -480,6 +480,17 @@ class DelayedTruncationTest : public MissedRemovalTest {
  protected:
   static constexpr std::string_view kTruncation = "TRUNCATE simulation.t";
 
+  // Like the table, the keyspace is created without a client timestamp, so that only the statements
+  // of a test can cause a refusal.
+  void SetUp() override {
+    cluster.start_all_nodes();
+    simulation.run_for(3s);
+    ASSERT_OK(execute_query(1,
+                            "CREATE KEYSPACE simulation WITH replication = "
+                            "{'class': 'SimpleStrategy', 'replication_factor': 3}"));
+    MissedRemovalTest::SetUp();
+  }
+
   // Has a client timestamp if `clock_error` is set. Call on the client's machine.
   static ByteBuffer make_dated_frame(std::string_view text, std::optional<Duration> clock_error) {
     protocol::QueryRequest request{text, {}};
