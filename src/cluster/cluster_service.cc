@@ -83,6 +83,11 @@ Task<Result<>> ClusterService::catch_up_with_voters() {
       [this] { return controller_->get_log_client().catch_up_with_voters(); });
 }
 
+Task<Result<>> ClusterService::catch_up_with_any_node(std::vector<NodeId> nodes) {
+  co_return co_await run_on_controller_core(
+      [&] { return controller_->get_log_client().catch_up_with_any_node(nodes); });
+}
+
 Task<Result<>> ClusterService::fetch_metadata(rpc::Endpoint source, Epoch epoch,
                                               MonotonicTime deadline) {
   return run_on_controller_core([this, source, epoch, deadline] {

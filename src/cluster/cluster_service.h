@@ -104,6 +104,9 @@ class ClusterService {
   // Completes when all local cores have every schema change that succeeded before the call. It
   // needs no leader. Errors: unavailable: most voters do not answer. timeout.
   Task<Result<>> catch_up_with_voters();
+  // Completes when all local cores have every change that one of `nodes` had before the call.
+  // Errors: unavailable: none answers. timeout.
+  Task<Result<>> catch_up_with_any_node(std::vector<NodeId> nodes);
 
   // Completes when all local cores have `epoch`, which `source`, a core 0, has. It needs neither
   // the metadata quorum nor a writable disk. Concurrent calls share fetches.

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kLeaderRetryDelay = 50ms;
 constexpr Duration kUpgradeCheckInterval = 1s;
 // Shorter than the request timeouts of drivers, so that they can try another node.
-constexpr Duration kVoterFetchTimeout = 1s;
+constexpr Duration kPeerFetchTimeout = 1s;
 // Longer than a schema statement may wait at a node.
 constexpr Duration kBarrierRetention = 20s;
 
@@ -22,15 +22,11 @@ Result<> check_statement_order(const MetadataState& state, const SchemaChange& c
   if (!origin.client_timestamp) return {};
   std::vector<Creation> recent_changes;
   const std::optional<QualifiedName> target = find_change_target(change);
-  // The last outcome for the keyspace is its CREATE. The earlier ones include its DROP statements.
-  std::optional<Creation> keyspace_change;
   for (const ChangeOutcome& outcome : state.outcomes) {
-    if (outcome.is_discarded_by(change)) {
+    const bool changes_keyspace = target && outcome.target && outcome.target->name.empty() &&
+                                  outcome.target->keyspace == target->keyspace;
+    if (changes_keyspace || outcome.is_discarded_by(change)) {
       recent_changes.push_back({outcome.epoch, outcome.client_timestamp});
-    } else if (target && outcome.target && outcome.target->name.empty() &&
-               outcome.target->keyspace == target->keyspace) {
-      if (keyspace_change) recent_changes.push_back(*keyspace_change);
-      keyspace_change = Creation{outcome.epoch, outcome.client_timestamp};
     }
   }
   if (!state.creations.is_superseded(change, *origin.client_timestamp, origin.arrival_time,
@@ -45,15 +41,15 @@ Result<> check_statement_order(const MetadataState& state, const SchemaChange& c
                     *origin.client_timestamp);
 }
 
-struct VoterFetches {
+struct PeerFetches {
   size_t pending_count = 0;
   size_t success_count = 0;
   ConditionVariable fetch_finished;
 };
 
-Task<> fetch_from_voter(MetadataReplica& replica, rpc::Endpoint voter,
-                        std::shared_ptr<VoterFetches> fetches) {
-  if (co_await replica.fetch_epoch(voter, std::numeric_limits<Epoch>::max())) {
+Task<> fetch_from_peer(MetadataReplica& replica, rpc::Endpoint peer,
+                       std::shared_ptr<PeerFetches> fetches) {
+  if (co_await replica.fetch_epoch(peer, std::numeric_limits<Epoch>::max())) {
     ++fetches->success_count;
   }
   --fetches->pending_count;
@@ -167,9 +163,9 @@ Task<Result<>> LogClient::catch_up_with_log() {
 
 // A majority of the voters has saved each successful change, so half of them include one of these.
 Task<Result<>> LogClient::catch_up_with_voters() {
-  const MonotonicTime deadline = get_monotonic_time() + kVoterFetchTimeout;
+  const MonotonicTime deadline = get_monotonic_time() + kPeerFetchTimeout;
   const size_t voter_count = replica_.get_state().voters.size();
-  const auto fetches = std::make_shared<VoterFetches>();
+  const auto fetches = std::make_shared<PeerFetches>();
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
   for (const NodeId id : replica_.get_state().list_voter_nodes()) {
     const rpc::Endpoint voter = topology->nodes[id].get_endpoint();
@@ -177,7 +173,7 @@ Task<Result<>> LogClient::catch_up_with_voters() {
       ++fetches->success_count;
     } else if (failure_detector_.is_node_up(id)) {
       ++fetches->pending_count;
-      spawn(SchedulingClass::system, fetch_from_voter(replica_, voter, fetches));
+      spawn(SchedulingClass::system, fetch_from_peer(replica_, voter, fetches));
     }
   }
   while (2 * fetches->success_count < voter_count) {
@@ -185,6 +181,23 @@ Task<Result<>> LogClient::catch_up_with_voters() {
         !co_await fetches->fetch_finished.wait_until(deadline)) {
       co_return make_error(ErrorCode::unavailable, "this node reaches only {} of {} voters",
                            fetches->success_count, voter_count);
+    }
+  }
+  co_return co_await replica_.wait_until_published(replica_.get_epoch(), deadline);
+}
+
+Task<Result<>> LogClient::catch_up_with_any_node(std::vector<NodeId> nodes) {
+  const MonotonicTime deadline = get_monotonic_time() + kPeerFetchTimeout;
+  const auto fetches = std::make_shared<PeerFetches>();
+  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
+  for (const NodeId id : nodes) {
+    ++fetches->pending_count;
+    spawn(SchedulingClass::system,
+          fetch_from_peer(replica_, topology->nodes[id].get_endpoint(), fetches));
+  }
+  while (fetches->success_count == 0) {
+    if (fetches->pending_count == 0 || !co_await fetches->fetch_finished.wait_until(deadline)) {
+      co_return make_error(ErrorCode::unavailable, "none of {} live nodes answers", nodes.size());
     }
   }
   co_return co_await replica_.wait_until_published(replica_.get_epoch(), deadline);

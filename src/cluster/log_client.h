@@ -31,6 +31,7 @@ class LogClient {
   Task<Result<>> change_topology(const TopologyChange& change);
   Task<Result<>> catch_up_with_log();
   Task<Result<>> catch_up_with_voters();
+  Task<Result<>> catch_up_with_any_node(std::vector<NodeId> nodes);
 
   // The voters, with the probable leader first and those that are down last.
   std::vector<rpc::Endpoint> list_voters() const;

@@ -187,6 +187,14 @@ Result<> MarkerRefresh::check_python_values(const PreparedStatement& statement,
   return status;
 }
 
+// The Python drivers get another statement id after a RENAME.
+bool MarkerRefresh::shares_field_names(const PreparedStatement& statement) const {
+  return driver_ == Driver::nodejs &&
+         std::ranges::any_of(statement.plan->markers, [](const BindMarker& marker) {
+           return marker.type.contains_kind(TypeKind::user_type);
+         });
+}
+
 // The Node.js driver discards the response to a PREPARE that follows no Unprepared error, such as
 // one after a reconnection.
 void MarkerRefresh::record_prepare(const PreparedStatement& statement) {

@@ -25,6 +25,8 @@ class MarkerRefresh {
   //         invalid_argument: `values` may have lost a field that was added or renamed.
   Result<> check_values(const PreparedStatement& statement, std::span<const protocol::Value> values,
                         bool is_batch_entry);
+  // Whether the client would encode values for all nodes by the field names of a PREPARE here.
+  bool shares_field_names(const PreparedStatement& statement) const;
   void record_prepare(const PreparedStatement& statement);
   // Call when `batch` is answered with Unprepared.
   void record_unprepared_batch(const protocol::BatchRequest& batch);

@@ -3,6 +3,9 @@
 #include "base/result.h"
 #include "runtime/task.h"
 
+namespace widecore {
+class ReplicaMap;
+}
 namespace widecore::cluster {
 class ClusterService;
 }
@@ -31,5 +34,10 @@ inline bool is_schema_dependent(const Error& error) {
 // Errors: `error`. unavailable: the node cannot tell whether its schema is current.
 Task<Result<>> fetch_later_schema(cluster::ClusterService& cluster, uint64_t refused_epoch,
                                   Error error);
+
+// Completes when this node has every RENAME that has succeeded in the keyspace of `replica_map`.
+// Errors: unavailable: this node is no replica of the keyspace, and reaches none.
+Task<Result<>> fetch_missed_renames(cluster::ClusterService& cluster,
+                                    const ReplicaMap& replica_map);
 
 }  // namespace widecore::cql

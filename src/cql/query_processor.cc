@@ -323,8 +323,19 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   CO_RETURN_IF_ERROR(check_login(*services_, session));
   const std::string keyspace = session.keyspace;
   const StatementIdKind id_kind = session.statement_id_kind;
-  CO_ASSIGN_OR_RETURN(const StatementPointer statement,
+  CO_ASSIGN_OR_RETURN(StatementPointer statement,
                       co_await statements_->compile_for_session(session, request.text, keyspace));
+  if (session.marker_refresh.shares_field_names(*statement)) {
+    std::set<const ReplicaMap*> visited_maps;
+    for (const auto& replica_map : statement->replica_maps) {
+      if (replica_map == nullptr || !visited_maps.insert(replica_map.get()).second) continue;
+      CO_RETURN_IF_ERROR(co_await fetch_missed_renames(services_->cluster, *replica_map));
+    }
+    if (statement->metadata_epoch != services_->cluster.get_metadata()->get_epoch()) {
+      CO_ASSIGN_OR_RETURN(
+          statement, co_await statements_->compile_for_session(session, request.text, keyspace));
+    }
+  }
   const Bytes id = statement->id;
   CO_RETURN_IF_ERROR(validate_prepared_id(session, id));
   CO_RETURN_IF_ERROR(statements_->get_cache().insert_statement(id, statement));

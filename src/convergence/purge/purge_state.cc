@@ -56,6 +56,14 @@ std::optional<WallSeconds> PurgeState::find_first_write_time(TableId table_id) c
   return entry == first_write_times_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+TableId PurgeState::get_table_id_limit() const {
+  TableId limit = 0;
+  for (const auto& [first_token, state] : ranges_) {
+    limit = std::max(limit, state.horizon.table_id_limit);
+  }
+  return limit;
+}
+
 uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
   uint64_t epoch = get_range_state(first).epoch;
   for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last;

@@ -96,6 +96,8 @@ class PurgeState {
   bool has_erasure() const { return has_erasure_; }
   // They invalidate earlier restores. As a part of this state they reach each later replica.
   const PermanentLosses& get_permanent_losses() const { return permanent_losses_; }
+  // No table from this id on has a purge horizon.
+  TableId get_table_id_limit() const;
   // The greatest epoch of the tokens from `first` through `last`.
   uint64_t get_max_epoch(Token first, Token last) const;
   // False only if no replica, as far as this node took part, can have purged any of these tokens.

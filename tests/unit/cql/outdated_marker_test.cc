@@ -77,8 +77,8 @@ TEST_F(OutdatedMarkerTest, EqualValuesFailOnlyOnce) {
   EXPECT_EQ(write_point(1, /*is_batch=*/false), std::nullopt);
 }
 
-// A node has missed the RENAME, and has given the driver the earlier field name. The driver finds
-// no value under that name.
+// A replica has missed a RENAME that timed out, and has given the driver the earlier field name.
+// The driver finds no value under that name.
 class OutdatedFieldNameTest : public OutdatedMarkerTest {
  protected:
   static constexpr int32_t kNullSize = -1;
