@@ -97,7 +97,7 @@ struct Settings {
   bool has_logged_batches = false;
 
   int round_count = 0;
-  int max_burst_size = 0;
+  int max_burst_size = 4;  // At least 4, the size of the smallest burst.
   Duration max_round_gap{};
   std::vector<FaultKind> fault_kinds;
 
