@@ -203,9 +203,12 @@ class GenerationImporter {
         co_await load_record_file<CoreId>(kNextCoreFormat, get_next_core_path(generation_));
     for (CoreId core = next_core.value_or(sizes.empty() ? core_count_ : sizes.begin()->first);
          core < core_count_; ++core) {
-      if (sizes.contains(core)) continue;
+      // The inspection before its retirement has given even a new store a manifest.
+      CO_ASSIGN_OR_RETURN(const bool has_files, co_await storage::check_store_has_files(
+                                                    get_store_directory(generation_, core)));
+      if (has_files) continue;
       CO_RETURN_IF_ERROR(
-          co_await record_store_loss(data_directory_, generation_, core, "it is missing"));
+          co_await record_store_loss(data_directory_, generation_, core, "it has no files"));
     }
     while (!sizes.empty()) {
       log_info("moving data from {} cores to {}: {} stores are left", core_count_, stores_.size(),

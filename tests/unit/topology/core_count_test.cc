@@ -153,6 +153,50 @@ TEST_F(CoreCountTest, StoreThatIsLostDuringAnInterruptedMoveIsCopiedAgain) {
   expect_stored_keys(kNode, 1);
 }
 
+TEST_F(CoreCountTest, StoreThatIsEmptiedDuringAnInterruptedMoveIsCopiedAgain) {
+  simulation_.run_for(5s);
+  std::string store;
+  const auto find_retired_store = [&] {
+    for (const std::string& path : machines_[kNode]->get_disk().list_files()) {
+      if (path.starts_with("/data/retired") && path.contains("/core0/")) {
+        store = path.substr(0, path.find("/core0/")) + "/core0";
+      }
+    }
+    return !store.empty();
+  };
+  start_with_cores(3);
+  ASSERT_TRUE(simulation_.run_until(find_retired_store, 1min));
+  machines_[kNode]->kill_process();
+  ASSERT_OK(simulation_.run_task(*machines_[kNode], [&]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await sync_directory("/data"));
+    CO_RETURN_IF_ERROR(co_await remove_directory_tree(store));
+    CO_RETURN_IF_ERROR(co_await create_directories(store));
+    co_return co_await sync_directory(get_parent_directory(store));
+  }));
+  start_with_cores(3);
+  wait_for_recovery();
+  EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0);
+  expect_stored_keys(kNode, 1);
+}
+
+// The new stores have no files yet when they are retired too.
+TEST_F(CoreCountTest, SecondChangeBeforeTheNewStoresAreCreatedRecordsNoLoss) {
+  simulation_.run_for(5s);
+  const auto has_new_layout = [&] {
+    const std::vector<std::string> paths = machines_[kNode]->get_disk().list_files();
+    const auto is_retired = [](const std::string& path) { return path.contains("/retired"); };
+    return std::ranges::any_of(paths, is_retired) &&
+           std::ranges::count(paths, "/data/sharding") != 0;
+  };
+  start_with_cores(3);
+  ASSERT_TRUE(simulation_.run_until(has_new_layout, 1min));
+  machines_[kNode]->kill_process();
+  start_with_cores(4);
+  wait_for_recovery();
+  EXPECT_EQ(read_metric(kNode, kDiskLosses) + read_metric(kNode, kRebuiltSpans), 0);
+  expect_stored_keys(kNode, 1);
+}
+
 TEST_F(CoreCountTest, OldDiskIsStillDetected) {
   SimulatedDisk& disk = machines_[kNode]->get_disk();
   const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
