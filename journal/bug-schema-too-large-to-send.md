@@ -20,4 +20,4 @@ A change that adds anything traverses the schema once. Metadata that an earlier 
 
 ## Tests
 
-`RequestLimitTest.ExpandedTypesOfExistingAndDroppedTablesAreLimited`.
+`RequestLimitTest.ExpandedTypesOfExistingAndDroppedTablesAreLimited`. `OversizedSchemaTest.KnownIssue*` is an expected failure for the metadata of an earlier version, and needs about 1 GB.

@@ -259,6 +259,23 @@ def test_statement_near_the_term_limit(start_cluster: StartCluster) -> None:
     assert_memory_promise(cluster.nodes[0])
 
 
+@expect_failure("the limits of the schema do not depend on memory_per_core")
+def test_schema_within_its_size_limit(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(replace(OPTIONS, memory_per_core="64M"))
+    session = cluster.open_session(schema_metadata_enabled=False)
+    create_keyspace(session, "ks", replication_factor=1)
+
+    def join_definitions(count: int, type_name: str) -> str:
+        return ", ".join(f"f{index} {type_name}" for index in range(count))
+
+    session.execute(f"CREATE TYPE inner_type ({join_definitions(30, 'int')})")
+    session.execute(f"CREATE TYPE outer_type ({join_definitions(32, 'frozen<inner_type>')})")
+    columns = join_definitions(100, "frozen<outer_type>")
+    for index in range(4):
+        session.execute(f"CREATE TABLE t{index} (k int PRIMARY KEY, {columns})", timeout=120)
+    assert_memory_promise(cluster.nodes[0])
+
+
 def grow_row(cluster: LocalCluster, size_mib: int) -> Session:
     session = cluster.open_session()
     create_keyspace(session, "ks", replication_factor=1)

@@ -34,6 +34,7 @@ from harness.cluster import (
     wait_until,
 )
 from harness.frames import CQL_PORT, Frame, Opcode, RawConnection, make_query_frame
+from harness.known_issues import assert_promise, expect_failure
 from harness.load import create_records_table, find_wrong_keys, write_records
 
 PASSWORD = secrets.token_hex(8)
@@ -319,6 +320,29 @@ def test_certificates_are_reloaded_and_verified(encrypted: SecuredCluster, tmp_p
     both = tmp_path / "both.pem"
     both.write_text((tmp_path / "ca.pem").read_text() + (tmp_path / "untrusted.pem").read_text())
     assert_is_excluded(encrypted, "rejected this node's certificate", f"--tls-ca-file={both}")
+
+
+@expect_failure("without a cluster secret, the authority alone decides who is a member")
+def test_certificate_of_another_service_admits_no_node(
+    encrypted: SecuredCluster, tmp_path: Path
+) -> None:
+    node = encrypted.cluster.declare_node()
+    signing_options = ["-CA", "ca.pem", "-CAkey", "ca.key"]
+    names = f"subjectAltName=DNS:web.invalid,IP:{node.address}"
+    create_certificate(tmp_path, "web", *signing_options, "-addext", names)
+    # The members have loaded their files, so only the new node reads these.
+    for suffix in ("pem", "key"):
+        (tmp_path / f"web.{suffix}").replace(tmp_path / f"node.{suffix}")
+    write_secret(encrypted.password_file, secrets.token_hex(8))
+    run_widecore(
+        "cluster", "start-node", "--directory", tmp_path, "--node", node.number, check=False
+    )
+
+    context = ssl.create_default_context(cafile=tmp_path / "ca.pem")
+    member = encrypted.cluster.nodes[0]
+    session = encrypted.open_session("admin", PASSWORD, coordinator=member, ssl_context=context)
+    peers = select_rows(session, "SELECT peer FROM system.peers")
+    assert_promise((node.address,) not in peers, f"{node.address} has become a member")
 
 
 def test_other_addresses_need_a_password_and_a_secret() -> None:

@@ -1,6 +1,10 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "cluster/messages.h"
 #include "cluster/metadata_state.h"
+#include "cluster/start_progress.h"
+#include "cluster/transport.h"
 #include "test_cluster.h"
 
 namespace widecore::cluster {
@@ -248,6 +252,57 @@ TEST_P(SchemaChangeFaultTest, ChangesAreExactlyOnceAndLinearizable) {
   for (const auto& [name, is_present] : workload.expected_presence) {
     Workload::check_presence(cluster.nodes[0], name, is_present);
   }
+}
+
+// Proposes the table directly, as an earlier release does, without check_schema_growth().
+TEST(OversizedSchemaTest, KnownIssueNoNodeJoinsASchemaAboveTheMessageLimit) {
+  TestCluster cluster(1, 1, 1);
+  ASSERT_TRUE(cluster.start_all_nodes());
+  TestNode& member = cluster.nodes[0];
+  ASSERT_OK(cluster.change_schema(member, make_keyspace("ks", 1)));
+  const auto create_type = [&](const char* name, const CqlType& field_type, size_t name_size) {
+    CreateType change{.target = {"ks", name}};
+    for (int index = 0; index < 30; ++index) {
+      change.fields.push_back({fmt::format("{:f>{}}", index, name_size), field_type});
+    }
+    EXPECT_OK(cluster.change_schema(member, change));
+    CqlType type{TypeKind::user_type};
+    type.name = name;
+    type.is_frozen = true;
+    return type;
+  };
+  const CqlType large_type =
+      create_type("outer", create_type("inner", CqlType{TypeKind::bigint}, 1000), 4);
+  CreateTable table = make_table("ks", "large");
+  for (int index = 0; index < 147; ++index) {
+    table.columns.push_back({fmt::format("c{}", index), large_type});
+  }
+  ASSERT_OK(cluster.simulation.run_task(*member.machine, [&]() -> Task<Result<LogUpdate>> {
+    const Epoch epoch = member.get_metadata().get_epoch();
+    Transport transport(*member.rpc);
+    transport.set_cluster_id(member.get_metadata().get_topology().cluster_id);
+    const ProposalRequest request{
+        epoch, encode_command(SchemaCommand{generate_uuid(get_random()), epoch, table})};
+    co_return co_await transport.call(member.get_metadata().get_local_node().get_endpoint(),
+                                      request, 10s);
+  }));
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return member.get_metadata().get_schema().find_table("ks", "large") != nullptr; },
+      10s));
+  ASSERT_GT(serialize(member.get_metadata().get_schema()).size(), rpc::kMaxPayloadSize);
+
+  TestNode& new_node = cluster.add_node(1);
+  TestCluster::start_node(new_node);
+  constexpr const char* kSizeError = "an internode message exceeds";
+  std::string wait_reason;
+  // Each further attempt would serialize the schema again.
+  const auto has_outcome = [&] {
+    if (new_node.services.empty()) return false;
+    wait_reason = new_node.services[0]->get_start_progress().get_wait_reason();
+    return new_node.is_serving() || wait_reason.contains(kSizeError);
+  };
+  ASSERT_TRUE(cluster.wait_until(has_outcome, 60s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(new_node.is_serving()) << wait_reason, kSizeError);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ struct TestNode {
   SimulatedMachine* machine = nullptr;
   ClusterOptions options;
   std::vector<ClusterService*> services;  // Of the current process, by core.
+  rpc::RpcService* rpc = nullptr;         // Of core 0 of the current process.
   std::optional<Result<>> start_result;
 
   SocketAddress get_address() const { return {machine->get_address(), 7000}; }
@@ -122,6 +123,7 @@ class TestCluster {
       return new rpc::RpcService(
           {.cluster_name = node.options.cluster_name, .address = node.get_address()});
     });
+    node.rpc = rpc_services[0];
     node.services = co_await run_on_all_cores(
         [&] { return new ClusterService(*rpc_services[get_core_id()], node.options); });
     CO_ASSERT_OK(rpc_services[0]->start_listening(rpc_services));

@@ -1,7 +1,9 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cql/execution/concurrent_read_limiter.h"
+#include "runtime/core/core.h"
 #include "unit/cql/query_fixture.h"
 
 namespace widecore::cql {
@@ -23,6 +25,19 @@ class RequestLimitTest : public QueryTest {
   std::string get_error_message(std::string_view text) {
     const Result<std::string> result = send_query(text);
     return result ? "no error" : result.error().message;
+  }
+  // The task resumptions of all cores. Each yield adds one.
+  uint64_t count_tasks() {
+    uint64_t task_count = 0;
+    simulation_.run_task(machine_, [&] {
+      return run_on_all_cores([&] {
+        for (size_t index = 0; index < kSchedulingClassCount; ++index) {
+          task_count +=
+              get_current_core().get_statistics(static_cast<SchedulingClass>(index)).task_count;
+        }
+      });
+    });
+    return task_count;
   }
 };
 
@@ -47,6 +62,22 @@ TEST_F(RequestLimitTest, SearchesOfACollectionAreCharged) {
   };
   EXPECT_EQ(fetch_all_pages(make_query(10), 0), "1");
   EXPECT_THAT(get_error_message(make_query(990)), HasSubstr("processed bytes"));
+}
+
+// A time slice is about a thousandth of the work limit, and this row needs over half of the limit.
+TEST_F(RequestLimitTest, KnownIssueRowNearTheWorkLimitIsEvaluatedWithoutYielding) {
+  execute_statements(
+      {"CREATE TABLE t (k int PRIMARY KEY, s frozen<set<int>>)",
+       fmt::format("INSERT INTO t (k, s) VALUES (1, {{{}}})", join_items("{}", 20'000))});
+  const auto make_query = [](int relation_count) {
+    return fmt::format("SELECT k FROM t WHERE k = 1 AND {} ALLOW FILTERING",
+                       join_items("s CONTAINS 19{:03}", relation_count, " AND "));
+  };
+  ASSERT_THAT(get_error_message(make_query(990)), HasSubstr("processed bytes"));
+  const uint64_t initial_task_count = count_tasks();
+  ASSERT_EQ(fetch_all_pages(make_query(495), 0), "1");
+  const uint64_t task_count = count_tasks() - initial_task_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(task_count, 250), "task_count");
 }
 
 TEST_F(RequestLimitTest, ManyElementsOfALongListAreAssignedByIndex) {

@@ -98,6 +98,34 @@ class FailedDiskTest : public RepairFixture {
     EXPECT_EQ(read_from_store(1, "only copy"), row_);
   }
 
+  // Node 0 accepts up to `write_count` large records before it notices that its disk is full.
+  void restart_healthy_nodes_after_burst(int write_count) {
+    const ByteBuffer partition =
+        storage::encode_changes({{.position = storage::make_row_position(0, 0),
+                                  .liveness = {1},
+                                  .value = std::string(100_KiB, 'v')}});
+    simulation_.run_for(3s);
+    get_disk_options().capacity_bytes = 0;
+    run_on_node(0, 0, [&](CoreServices& node) -> Task<> {
+      std::string key = "key";
+      while (!node.store->owns_token(compute_token(key))) key += 'x';
+      const auto replica_map = node.cluster->get_metadata()->find_replica_map("ks");
+      WaitGroup writes;
+      for (int count = 0; count < write_count; ++count) {
+        writes.spawn(node.coordinator->write(*replica_map,
+                                             {{table_id_, compute_token(key), key}, partition},
+                                             {.consistency = ConsistencyLevel::quorum,
+                                              .deadline = get_monotonic_time() + 2s,
+                                              .creation_time = get_wall_seconds()}));
+      }
+      co_await writes.wait();
+    });
+    simulation_.run_for(2s);
+    for (const size_t index : {1, 2}) machines_[index]->cut_power();
+    for (const size_t index : {1, 2}) start_node(index);
+    simulation_.run_for(20s);
+  }
+
   const std::string row_{storage::encode_changes({{.position = storage::make_row_position(0, 0),
                                                    .liveness = {1},
                                                    .value = std::string(100, 'v')}})
@@ -177,6 +205,21 @@ TEST_F(FailedDiskTest, KnownIssueNodeThatCannotSaveItsLossStopsARestartOfTheClus
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovering(1)), "is_recovering");
   ASSERT_OK(run_on_node(0, 0, unblock_state_file));
   for (const size_t index : {0, 1, 2}) wait_for_recovery(index);
+}
+
+// The accepted records exceed the free part of the log's segments. The witness answers no fence
+// before it has synced them.
+TEST_F(FailedDiskTest, KnownIssueUnsyncedWritesOnAFullDiskStopAJointRestartOfOthers) {
+  restart_healthy_nodes_after_burst(/*write_count=*/8);
+  const std::string wait_reason = first_cores_[1]->recovery->get_status().wait_reason;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovering(1)) << wait_reason, "cannot replay");
+  get_disk_options().capacity_bytes = 1_GiB;
+  for (const size_t index : {1, 2}) wait_for_recovery(index);
+}
+
+TEST_F(FailedDiskTest, FullNodeThatHasSyncedItsWritesDoesNotStopAJointRestartOfOthers) {
+  restart_healthy_nodes_after_burst(/*write_count=*/1);
+  for (const size_t index : {1, 2}) EXPECT_FALSE(is_recovering(index));
 }
 
 TEST_F(FailedDiskTest, FullNodeIsASourceOfARebuild) {
