@@ -10,7 +10,16 @@
 
 **Cost.** Such a table refuses a snapshot older than `gc_grace_seconds`, even if its first write was recent.
 
-**Open.** A table that the earlier release had purged until it was empty has no record. Recording all tables would refuse restores into those that were truncated for that purpose before the upgrade.
-Nor has a table with a hold, since a record would refuse the remaining snapshots of its restore. `RestoreAfterUpgradeTest.KnownIssue*` are expected failures for both.
-
 **Test.** `PurgeBetweenSnapshotsTest.DeletionBeforeTheUpgradeReturnsNoPurgedRow`.
+
+## Empty and held tables
+
+**Symptom.** A table that the earlier release had purged until it was empty had no record, so a restore returned its deleted rows. Nor had a table with a hold.
+
+**Fix.** At each start below feature level 4, and when that level is reached, a node records time 0 for every table that has a purge horizon.
+
+**Cost.** Nothing that an earlier release stores tells such a table from one that was never written. So that one too refuses a snapshot of 0.1.0, or older than `gc_grace_seconds`, until it is truncated.
+A restore of such snapshots that spans a step of the upgrade must start again. `RestoreAfterUpgradeTest.KnownIssueUnwrittenTableRefusesAnOldSnapshot` is an expected failure.
+Recording the horizon of the upgrade instead would admit later snapshots, but needs a new version of `purge_state`.
+
+**Tests.** `RestoreAfterUpgradeTest.TableThatWas*AtTheUpgradeReturnsNoPurgedRow` and `EmptyTableIsRecordedBeforeTheUpgradeEnds`.

@@ -196,6 +196,10 @@ Task<> PurgeService::start_service() {
     if (addition != PurgeState(addition.get_reset()))
       spawn(merge_with_retries(std::move(addition)));
   });
+  if (get_metadata()->get_schema().feature_level < kFirstWriteFeatureLevel &&
+      get_state().get_table_id_limit() != 0) {
+    spawn(record_untracked_tables());
+  }
   co_await clock_.start_service();
   const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
     return handle_request(request);
@@ -605,6 +609,13 @@ Task<> PurgeService::merge_with_retries(PurgeState addition) {
 // A node that joined during the upgrade has the data of an earlier release without its state file.
 Task<> PurgeService::record_untracked_tables() {
   PurgeState state = get_state();
+  // An earlier release may have purged a table until it was empty, or before its hold.
+  const TableId table_id_limit = state.get_table_id_limit();
+  for (const auto& [keyspace_name, keyspace] : get_metadata()->get_schema().keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (table->table_id < table_id_limit) state.lower_first_write_time(table->table_id, 0);
+    }
+  }
   co_await first_writes_.add_untracked_tables(state);
   co_await merge_with_retries(std::move(state));
 }

@@ -90,7 +90,7 @@ class PurgeState {
   WallSeconds get_former_horizon(TableId table_id) const;
   WallSeconds get_hold_time(TableId table_id) const;
   // A time before the first write to the table. Absent if no round has found data in it before its
-  // first hold.
+  // first hold, and no earlier release can have purged it.
   std::optional<WallSeconds> find_first_write_time(TableId table_id) const;
   // Whether erase-deleted-data has ever been run in the cluster.
   bool has_erasure() const { return has_erasure_; }

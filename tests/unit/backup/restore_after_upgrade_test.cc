@@ -80,6 +80,7 @@ class RestoreAfterUpgradeTest : public BackupFixture {
 TEST_F(RestoreAfterUpgradeTest, ReplacedNodesReturnNoPurgedRow) {
   ASSERT_NO_FATAL_FAILURE(emulate_earlier_release(kCurrentStateVersion));
   ASSERT_NO_FATAL_FAILURE(complete_upgrade());
+  execute_queries({"TRUNCATE ks.unwritten"});  // Until then it equals one that was purged.
   purge_deletion();
   EXPECT_EQ(count_rows_after_restore(), 0);
   EXPECT_OK(run_command(0, "restore", {{"name", "backup"}, {"into", "unwritten"}}));
@@ -101,24 +102,44 @@ TEST_F(RestoreAfterUpgradeTest, RoundDuringTheUpgradeDatesCopiedDataAtTimeZero) 
   EXPECT_EQ(addition.find_first_write_time(table_id), WallSeconds{0});
 }
 
-// A known issue: the table looks like one that was never written.
-TEST_F(RestoreAfterUpgradeTest, KnownIssueTableThatWasEmptyAtTheUpgradeReturnsAPurgedRow) {
+// The table looks like one that was never written.
+TEST_F(RestoreAfterUpgradeTest, TableThatWasEmptyAtTheUpgradeReturnsNoPurgedRow) {
   purge_deletion();
   ASSERT_NO_FATAL_FAILURE(emulate_earlier_release(kEarlierStateVersion));
   ASSERT_NO_FATAL_FAILURE(complete_upgrade());
-  const size_t row_count = count_rows_after_restore();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 0), "row_count");
+  EXPECT_EQ(count_rows_after_restore(), 0);
+  execute_queries({"TRUNCATE ks.t"});
+  EXPECT_EQ(count_rows_after_restore(), 1);
 }
 
-// A known issue: the table looks like one that only a restore has written.
-TEST_F(RestoreAfterUpgradeTest, KnownIssueTableThatWasHeldAtTheUpgradeReturnsAPurgedRow) {
+TEST_F(RestoreAfterUpgradeTest, EmptyTableIsRecordedBeforeTheUpgradeEnds) {
+  purge_deletion();
+  ASSERT_NO_FATAL_FAILURE(emulate_earlier_release(kEarlierStateVersion));
+  cluster_.start_node(0);
+  ASSERT_TRUE(simulation_.run_until([&] { return cluster_.is_serving(0); }, 2min));
+  ASSERT_EQ(get_metadata().get_schema().feature_level, kEarlierFeatureLevel);
+  const TableId table_id = get_metadata().get_schema().find_table("ks", "t")->table_id;
+  EXPECT_EQ(cluster_.get_first_core(0).purge_gate->get_state().find_first_write_time(table_id),
+            WallSeconds{0});
+}
+
+// A known issue: the table looks like one that an earlier release has purged.
+TEST_F(RestoreAfterUpgradeTest, KnownIssueUnwrittenTableRefusesAnOldSnapshot) {
+  ASSERT_NO_FATAL_FAILURE(emulate_earlier_release(kEarlierStateVersion));
+  ASSERT_NO_FATAL_FAILURE(complete_upgrade());
+  purge_deletion();
+  const std::string error =
+      get_command_error(0, "restore", {{"name", "backup"}, {"into", "unwritten"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "TRUNCATE it first");
+}
+
+// The table looks like one that only a restore has written.
+TEST_F(RestoreAfterUpgradeTest, TableThatWasHeldAtTheUpgradeReturnsNoPurgedRow) {
   execute_queries({"INSERT INTO ks.t (k) VALUES (2)"});
   purge_deletion();
   ASSERT_NO_FATAL_FAILURE(emulate_earlier_release(kEarlierStateVersion, /*has_hold=*/true));
   ASSERT_NO_FATAL_FAILURE(complete_upgrade());
-  const size_t row_count = count_rows_after_restore();
-  ASSERT_GE(row_count, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
+  EXPECT_EQ(count_rows_after_restore(), 1);
 }
 
 }  // namespace
