@@ -35,7 +35,7 @@ The last two need feature level 3.
 **The next added field of a user type returned the values of a lost one.** A value identifies its fields by index, and clients see the indexes, so none can be skipped. No node can tell
 whether a field was lost: the survivor has the same log in both runs, and a node with such values may rejoin at any later time, so a scan of the stores proves nothing. A proposer now refuses to add a field to a type
 that a column from before a recovery uses. It recognizes such a column by the skipped ids above it, so no format changes. The cost is permanent for those types: the operator must
-decide, with `allow_fields_after_recovery` on the coordinator. A recovery below feature level 3 is not recorded, and so not covered.
+decide, with `allow_fields_after_recovery` on the coordinator. That [includes](bug-lost-field-of-earlier-release.md) a recovery below feature level 3.
 
 **What remains.** A returning majority serves until it reaches a recovered node, because until then it has the same input as after
 its own restart (`FiveVoterForkTest.LostMajorityServesUntilItReachesARecoveredNode`). Two sides that have each run the command keep serving apart.

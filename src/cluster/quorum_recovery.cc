@@ -140,7 +140,8 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
 
 Result<> check_no_lost_field_is_reused(const MetadataState& state, const SchemaChange& change) {
   const auto* alteration = std::get_if<AlterType>(&change);
-  if (alteration == nullptr || state.history.recoveries.empty()) return {};
+  // Each recovery skips table ids, including one that LogHistory::recoveries does not record.
+  if (alteration == nullptr || state.schema->next_table_id < kMinSkippedTableIdCount) return {};
   const auto& [keyspace_name, type_name] = alteration->target;
   const auto keyspace = state.schema->find_keyspace(keyspace_name);
   if (keyspace == nullptr || !keyspace->user_types.contains(type_name)) return {};

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "cluster/node_storage.h"
+#include "cluster/quorum_recovery.h"
 #include "cluster/start_progress.h"
 #include "cql/plan/statement_plan.h"
 #include "cql/statement_id.h"
@@ -835,6 +836,27 @@ TEST_F(QuorumRecoveryTest, NextFieldDoesNotGetTheIndexOfALostOne) {
   nodes[2].options.allows_fields_after_recovery = true;
   restart_nodes({2});
   EXPECT_OK(add_field("point", "lost"));
+}
+
+// A recovery below feature level 3 leaves LogHistory::recoveries empty.
+TEST_F(QuorumRecoveryTest, SkippedIdsIdentifyARecoveryThatTheHistoryLacks) {
+  const CqlType bigint{TypeKind::bigint};
+  const CqlType point{.kind = TypeKind::user_type, .is_frozen = true, .name = "point"};
+  ASSERT_OK(create_keyspace(0, "types"));
+  ASSERT_OK(cluster.change_schema(nodes[0], make_table("types", "shapes")));
+  ASSERT_OK(cluster.change_schema(nodes[0], CreateType{{"types", "point"}, {{"x", bigint}}}));
+  ASSERT_OK(cluster.change_schema(nodes[0], AlterTable{{"types", "shapes"}, {{"point", point}}}));
+  const Schema lost_schema = lose_schema_change(AlterType{{"types", "point"}, {{"lost", bigint}}});
+  const auto schema = std::make_shared<Schema>(
+      *deserialize<Schema>(serialize(nodes[0].get_metadata().get_schema()).view()));
+  MetadataState state;
+  state.schema = schema;
+  const AlterType addition{{"types", "point"}, {{"new", bigint}}};
+  EXPECT_EQ(get_error_code(check_no_lost_field_is_reused(state, addition)),
+            ErrorCode::invalid_argument);
+  // Without skipped table ids, the unused column ids are those of dropped columns.
+  schema->next_table_id = lost_schema.next_table_id;
+  EXPECT_OK(check_no_lost_field_is_reused(state, addition));
 }
 
 // Once the lost field of `outer` is added again, the second field of `inner` has the lost values.
