@@ -20,6 +20,8 @@ class Connector {
   // connect_to().
   Task<Result<std::shared_ptr<Connection>>> open_connection(
       SocketAddress address, std::optional<SocketAddress> source = std::nullopt);
+  // Whether a node has reported WIDECORE_CLUSTER_ID.
+  bool has_cluster_id() const { return cluster_id_.has_value(); }
 
  private:
   Task<Result<>> verify_cluster(Connection& connection, MonotonicTime deadline);

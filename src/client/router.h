@@ -34,6 +34,8 @@ class Router {
   const Connection* find_owner(std::string_view keyspace, Token token) const;
   Task<Result<>> refresh_topology();
   const Topology& get_topology() const { return topology_; }
+  // Requires a successful start().
+  bool has_cluster_id() const { return connector_->has_cluster_id(); }
 
  private:
   struct HotKey {

@@ -68,6 +68,11 @@ Task<Result<>> prepare_again(Connection& connection,
   co_return {};
 }
 
+Task<Result<ResultSet>> reject_oversized_batch(size_t statement_count) {
+  co_return make_error(ErrorCode::invalid_argument, "the batch has {} statements; the limit is {}",
+                       statement_count, UINT16_MAX);
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<Session>>> Session::connect(SessionOptions options) {
@@ -238,13 +243,15 @@ Task<Result<ResultSet>> Session::execute_prepared(const PreparedStatement& state
   Request request = create_request(options, &statement, values);
   protocol::ExecuteRequest message{statement.get_metadata().statement_id,
                                    create_parameters(values, options)};
-  message.parameters.skip_metadata = true;
+  // widecore ignores the flag if the result columns can change. Cassandra always obeys it.
+  message.parameters.skip_metadata = router_.has_cluster_id();
   protocol::append_request_frame(request.frame, 0, message);
   return fetch_result(std::move(request));
 }
 
 Task<Result<ResultSet>> Session::execute_batch(std::span<const BoundStatement> statements,
                                                RequestOptions options) {
+  if (statements.size() > UINT16_MAX) return reject_oversized_batch(statements.size());
   Request request = statements.empty()
                         ? create_request(options)
                         : create_request(options, statements[0].statement, statements[0].values);

@@ -48,7 +48,7 @@ class Session {
   Task<Result<ResultSet>> execute_prepared(const PreparedStatement& statement,
                                            std::span<const Value> values,
                                            RequestOptions options = {});
-  // An unlogged batch, routed by its first statement.
+  // An unlogged batch of at most 65,535 statements, routed by its first statement.
   Task<Result<ResultSet>> execute_batch(std::span<const BoundStatement> statements,
                                         RequestOptions options = {});
   // Goes to any node. After a schema change it waits, up to the timeout, until all nodes agree.

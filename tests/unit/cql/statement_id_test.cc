@@ -535,10 +535,13 @@ class ClientSchemaChangeTest : public StatementIdTest {
   void SetUp() override {
     StatementIdTest::SetUp();
     execute_statements({"INSERT INTO t (k, score, points) VALUES (1, 7, [{x: 1, y: 2}])"});
-    const auto connect_client = [&] {
-      return client::Session::connect({.hosts = {format_ip_address(machine_.get_address())}});
-    };
-    client_ = simulation_.run_task(machine_, connect_client).value().release();
+    connect_client({});
+  }
+
+  void connect_client(client::SessionOptions options) {
+    options.hosts = {format_ip_address(machine_.get_address())};
+    const auto open_session = [&] { return client::Session::connect(options); };
+    client_ = simulation_.run_task(machine_, open_session).value().release();
   }
 
   client::PreparedStatement prepare_with_client(const std::string& text) {
@@ -551,7 +554,6 @@ class ClientSchemaChangeTest : public StatementIdTest {
     });
   }
 
- private:
   client::Session* client_ = nullptr;  // Like the node, it lives as long as its process.
 };
 
@@ -593,6 +595,69 @@ TEST_F(ClientSchemaChangeTest, WildcardKeepsItsColumns) {
     ASSERT_EQ(rows->get_row(0).size(), 3);
     EXPECT_EQ(client::decode_integer<int64_t>(rows->get_row(0)[2]), 7);
   }
+}
+
+// Like Cassandra, the proxy reports no extensions and always obeys skip_metadata.
+Task<> relay_like_cassandra(Socket socket, SocketAddress server_address) {
+  using namespace protocol;
+  const auto server = (co_await client::Connection::open(
+                           (co_await connect_to(server_address)).value(), {}, kNoDeadline))
+                          .value();
+  while (co_await socket.wait_for_input(kFrameHeaderSize)) {
+    const FrameHeader header = decode_frame_header(socket.get_input());
+    const size_t frame_size = kFrameHeaderSize + header.body_size;
+    if (!co_await socket.wait_for_input(frame_size)) break;
+    const Bytes frame = socket.get_input().substr(0, frame_size);
+    client::Response response{Opcode::ready};
+    if (header.opcode != Opcode::startup) {
+      response = (co_await server->call(frame, kNoDeadline)).value();
+    }
+    ByteBuffer& output = socket.get_output();
+    const size_t offset = begin_response_frame(output, header.stream, response.opcode);
+    ExecuteRequest request;
+    if (header.opcode == Opcode::options) {
+      append_short(output, 0);
+    } else if (header.opcode == Opcode::execute &&
+               decode_request(frame.substr(kFrameHeaderSize), request) &&
+               request.parameters.skip_metadata) {
+      const RowsResult rows = decode_rows_result(response.message).value();
+      RowsMetadata(rows.columns).append_rows_prefix(output, /*skip_metadata=*/true);
+      append_int(output, rows.row_count);
+      output.append(rows.values);
+    } else {
+      output.append(response.message);
+    }
+    finish_frame(output, offset);
+    socket.consume_input(frame_size);
+  }
+}
+
+TEST_F(ClientSchemaChangeTest, WildcardKeepsItsColumnsOnAServerThatAlwaysSkipsMetadata) {
+  constexpr uint16_t kProxyPort = 9999;
+  machine_.spawn_task([&]() -> Task<> {
+    Listener listener = listen_on({machine_.get_address(), kProxyPort}).value();
+    while (auto connection = co_await listener.accept_connection()) {
+      spawn(relay_like_cassandra(Socket(std::move(*connection)),
+                                 {machine_.get_address(), client::SessionOptions().port}));
+    }
+  });
+  connect_client({.port = kProxyPort});
+  const auto select = prepare_with_client("SELECT * FROM test.t");
+  execute_statements({"ALTER TABLE t ADD added bigint"});
+  prepare_with_client(select.get_text());
+  const Result<client::ResultSet> rows = execute_with_client(select);
+  ASSERT_OK(rows);
+  ASSERT_EQ(rows->get_row(0).size(), 3);
+  EXPECT_EQ(client::decode_integer<int64_t>(rows->get_row(0)[2]), 7);
+}
+
+TEST_F(ClientSchemaChangeTest, RefusesABatchWhoseCountExceedsTheProtocolLimit) {
+  const auto update = prepare_with_client("UPDATE test.t SET score = 8 WHERE k = 1");
+  const std::vector<client::BoundStatement> statements(UINT16_MAX + 1, {&update});
+  const auto result =
+      simulation_.run_task(machine_, [&] { return client_->execute_batch(statements); });
+  ASSERT_EQ(get_error_code(result), ErrorCode::invalid_argument);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("65536 statements"));
 }
 
 }  // namespace
