@@ -78,6 +78,17 @@ void skip_type(ByteReader& reader, int depth) {
   }
 }
 
+CqlType read_type(ByteReader& reader) {
+  const TypeHeader header = read_type_header(reader);
+  if (header.id == kCustomType) return {TypeKind::blob};
+  CqlType type{static_cast<TypeKind>(header.id)};
+  for (size_t index = 0; index < header.argument_count; ++index) {
+    if (header.id == kUserDefinedType) read_string(reader);
+    type.parameters.push_back(read_type(reader));
+  }
+  return type;
+}
+
 bool read_type_extension(ByteReader& old_reader, ByteReader& new_reader) {
   const TypeHeader old_type = read_type_header(old_reader);
   const TypeHeader new_type = read_type_header(new_reader);
@@ -135,6 +146,11 @@ bool is_type_extension(Bytes old_type, Bytes new_type) {
   ByteReader old_reader(old_type);
   ByteReader new_reader(new_type);
   return read_type_extension(old_reader, new_reader);
+}
+
+CqlType decode_type(Bytes option) {
+  ByteReader reader(option);
+  return read_type(reader);
 }
 
 void append_void_result(ByteBuffer& output) { append_kind(output, ResultKind::none); }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "model/cql_type.h"
 #include "protocol/event.h"
 #include "protocol/notation.h"
 
@@ -29,6 +30,8 @@ struct ColumnSpec {
 // Whether two valid [option]s differ only in the names of fields of user types, and in fields that
 // `new_type` appends to them. No name may have moved to another field.
 bool is_type_extension(Bytes old_type, Bytes new_type);
+// Returns the structure of a valid [option], without names. A custom type becomes a blob.
+CqlType decode_type(Bytes option);
 
 void append_void_result(ByteBuffer& output);
 void append_set_keyspace_result(ByteBuffer& output, std::string_view keyspace);

@@ -2,9 +2,11 @@
 
 import struct
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from cassandra import InvalidRequest
 from cassandra.cluster import Session
 
 from harness.cluster import (
@@ -16,8 +18,10 @@ from harness.cluster import (
     wait_until,
 )
 from harness.formats import replace_checksummed_bytes
+from harness.frames import encode_bytes
 from harness.known_issues import assert_promise, expect_failure
 from harness.migration import check_live_migration
+from harness.rewriting_proxy import run_rewriting_proxy
 
 
 def run_migrate(
@@ -303,3 +307,102 @@ def test_copy_refuses_a_nested_type_with_another_field_order(
         check=False,
     )
     assert result.returncode == 1 and "the fields of type counts differ" in result.stderr
+
+
+@pytest.fixture
+def unsorted_source(session: Session) -> Iterator[str]:
+    """The option for a source whose lists appear as sets, which are unsorted as on Cassandra."""
+    types = [b"frozen<tuple<frozen<list<int>>>>", b"set<frozen<tuple<frozen<list<int>>>>>"]
+    replacements = {encode_bytes(t): encode_bytes(t.replace(b"list", b"set")) for t in types}
+    with run_rewriting_proxy(session.cluster.contact_points[0], replacements) as port:
+        yield f"--source-port={port}"
+
+
+def create_tables_with_nested_sets(session: Session, primary_key: str) -> None:
+    for table, kind in (("old", "list"), ("new", "set")):
+        nested = f"frozen<tuple<frozen<{kind}<int>>>>"
+        columns = f"p int, t {nested}, s set<{nested}>, v int"
+        session.execute(f"CREATE TABLE {table} ({columns}, PRIMARY KEY ({primary_key}))")
+
+
+@pytest.mark.parametrize("primary_key", ["p", "p, t", "t, p"])
+def test_compare_ignores_the_order_of_a_nested_set(
+    session: Session, tmp_path: Path, unsorted_source: str, primary_key: str
+) -> None:
+    create_tables_with_nested_sets(session, primary_key)
+    for p in range(3):
+        values = f"{p}, ([2, 1]), {{([2, 3]), ([4, 1])}}, 0"
+        session.execute(f"INSERT INTO old (p, t, s, v) VALUES ({values})")
+    assert run_migrate(session, "copy", tmp_path, unsorted_source).returncode == 0
+    result = run_migrate(session, "compare", tmp_path, unsorted_source)
+    assert result.stdout.startswith("Compared 3 rows: 0 differ, 0 changed")
+
+    condition = "" if primary_key == "p" else "AND t = ({1, 2})"
+    session.execute(f"DELETE FROM new WHERE p = 0 {condition}")
+    session.execute(f"UPDATE new SET v = 1 WHERE p = 1 {condition}")
+    session.execute("INSERT INTO new (p, t, v) VALUES (3, ({1, 2}), 0)")
+    result = run_migrate(session, "compare", tmp_path, unsorted_source, "--page-size=1")
+    assert result.returncode == 1
+    assert sorted(line.rpartition(": ")[2] for line in result.stdout.splitlines()[:-1]) == [
+        "different value of v",
+        "missing in the target",
+        "only in the target",
+    ]
+
+
+@expect_failure("widecore sorts the sets of a key, so the two rows have one key")
+def test_copy_keeps_rows_whose_keys_differ_in_the_order_of_a_set(
+    session: Session, tmp_path: Path, unsorted_source: str
+) -> None:
+    create_tables_with_nested_sets(session, "t")
+    for v, elements in enumerate(([1, 2], [2, 1])):
+        session.execute(f"INSERT INTO old (t, v) VALUES (({elements}), {v})")
+    assert run_migrate(session, "copy", tmp_path, unsorted_source).returncode == 0
+    assert "different value" in run_migrate(session, "compare", tmp_path, unsorted_source).stdout
+    assert_promise(len(select_rows(session, "SELECT v FROM new")) == 2, "the rows were merged")
+
+
+def test_migrates_a_type_whose_query_is_too_large_to_prepare(
+    session: Session, tmp_path: Path
+) -> None:
+    session.execute(f"CREATE TYPE wide ({', '.join(f'f{index} int' for index in range(100))})")
+    create_tables(session, "u wide")
+    for index in (1, 99):
+        using = f"USING TIMESTAMP {index} AND TTL 5000"
+        session.execute(f"UPDATE old {using} SET u.f{index} = 7 WHERE p = 1")
+    for command in ("copy", "compare"):
+        result = run_migrate(session, command, tmp_path)
+        assert result.returncode == 0, result.stderr
+    query = "SELECT u.f99, writetime(u.f1), writetime(u.f99) FROM new"
+    assert select_rows(session, query) == [(7, 1, 99)]
+
+
+@pytest.mark.parametrize(("column", "expects_advice"), [(b"s", True), (b"v", False)])
+def test_collection_timestamp_is_advised_only_if_it_helps(
+    session: Session, tmp_path: Path, column: bytes, expects_advice: bool
+) -> None:
+    create_tables(session, "s set<int>, v int")
+    replacements = {b"writetime(%b)" % column: b"undefined(%b)" % column}
+    with run_rewriting_proxy(session.cluster.contact_points[0], replacements) as port:
+        result = run_migrate(session, "copy", tmp_path, f"--source-port={port}")
+    assert result.returncode == 1 and "undefined" in result.stderr
+    assert ("use --collection-timestamp" in result.stderr) == expects_advice
+
+
+@expect_failure("each column needs three of the 4,096 selectors of a query")
+def test_copies_a_table_of_1400_columns(session: Session, tmp_path: Path) -> None:
+    create_tables(session, ", ".join(f"c{index} int" for index in range(1400)))
+    result = run_migrate(session, "copy", tmp_path)
+    assert_promise("selectors; the limit is 4096" not in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+@expect_failure("each field selector has a copy of its user type")
+def test_prepares_a_query_of_100_fields(session: Session) -> None:
+    session.execute(f"CREATE TYPE wide ({', '.join(f'f{index} int' for index in range(100))})")
+    session.execute("CREATE TABLE t (p int PRIMARY KEY, u wide)")
+    try:
+        session.prepare(f"SELECT {', '.join(f'u.f{index}' for index in range(100))} FROM t")
+    except InvalidRequest as error:
+        assert_promise("the prepared statement needs" not in str(error), str(error))
+        raise

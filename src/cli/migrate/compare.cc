@@ -5,6 +5,8 @@
 #include <set>
 
 #include "cli/migrate/migration.h"
+#include "model/cql_value.h"
+#include "model/key_codec.h"
 
 namespace widecore::migrate {
 namespace {
@@ -14,8 +16,26 @@ namespace {
 constexpr int kRecheckCount = 6;
 constexpr Duration kFirstRecheckDelay = 50ms;
 constexpr size_t kMaxConcurrentRecheckCount = 128;
+// The memory for this many keys is traded against another scan of the whole source.
+constexpr size_t kMaxUnresolvedRowCount = 1'000'000;
 
 using RowKey = std::pair<Token, std::vector<std::string>>;
+
+// Cassandra stores a bound tuple or user type as it arrives. widecore sorts its sets and maps, and
+// gives its null fields one size.
+std::string normalize_value(const CqlType& type, std::string value) {
+  if (type.is_native() || !validate_value(type, value)) return value;
+  normalize_null_fields(type, value);
+  ByteBuffer normalized;
+  append_normalized_value(normalized, type, value);
+  return std::string(normalized.view());
+}
+
+int64_t find_max_timestamp(const Row& row) {
+  int64_t timestamp = INT64_MIN;
+  for (const TimedValue& value : row.values) timestamp = std::max(timestamp, value.timestamp);
+  return timestamp;
+}
 
 class TableComparator {
  public:
@@ -48,15 +68,62 @@ class TableComparator {
           suspects.push_back(std::move(candidates.extract(candidates.begin()).key()));
         }
       }
-      CO_RETURN_IF_ERROR(co_await recheck_rows(suspects));
+      CO_RETURN_IF_ERROR(co_await recheck_rows(suspects, /*follows_rescan=*/false));
+      CO_RETURN_IF_ERROR(co_await resolve_rows(has_ambiguous_token() ? kMaxUnresolvedRowCount : 1));
       // A resumed comparison finds the differences again.
       const auto difference = different_rows_.lower_bound({completed_token + 1, {}});
+      const auto unresolved = unresolved_rows_.lower_bound({completed_token + 1, {}});
       completed_token = std::min(cursors[0].after_token, cursors[1].after_token);
       if (difference != different_rows_.end()) {
         completed_token = std::min(completed_token, difference->first - 1);
       }
+      if (unresolved != unresolved_rows_.end()) {
+        completed_token = std::min(completed_token, unresolved->first.first - 1);
+      }
       CO_RETURN_IF_ERROR(co_await migration_.traversal.record_rows(side == 0 ? rows.size() : 0));
     }
+    co_return {};
+  }
+
+  // Searches the source for other forms of the keys of `unresolved_rows_`, if there are at least
+  // `min_row_count`. The traversal compares a row with such a key itself, because the target
+  // normalizes a bound key.
+  Task<Result<>> resolve_rows(size_t min_row_count) {
+    if (unresolved_rows_.size() < min_row_count) co_return {};
+    const Semaphore::Permit permit = co_await rescan_mutex_.acquire();
+    if (unresolved_rows_.size() < min_row_count) co_return {};
+    std::multimap<std::string, const RowKey*> candidates;
+    std::set<Token> tokens;
+    // Rows that are added during the scan need a later one.
+    std::vector<decltype(unresolved_rows_)::iterator> entries;
+    for (auto entry = unresolved_rows_.begin(); entry != unresolved_rows_.end(); ++entry) {
+      const RowKey& key = entry->first;
+      entries.push_back(entry);
+      candidates.emplace(encode_normalized_key(key.second), &key);
+      tokens.insert(key.first);
+    }
+    const auto remove_candidates = [&](const Row& row) {
+      auto [candidate, end] = candidates.equal_range(encode_normalized_key(row.key));
+      while (candidate != end) {
+        const bool is_same_form = candidate->second->second == row.key;
+        candidate = is_same_form ? std::next(candidate) : candidates.erase(candidate);
+      }
+    };
+    RingTraversal& traversal = migration_.traversal;
+    if (has_ambiguous_token()) {
+      fmt::print(stderr, "Scanning the source for other forms of {} keys\n", candidates.size());
+      CO_RETURN_IF_ERROR(
+          co_await traversal.rescan_source({kMinToken, kMaxToken}, remove_candidates));
+    } else {
+      for (const Token token : tokens) {
+        CO_RETURN_IF_ERROR(co_await traversal.rescan_source({token - 1, token}, remove_candidates));
+      }
+    }
+    std::vector<RowKey> suspects;
+    suspects.reserve(candidates.size());
+    for (const auto& [encoded_key, key] : candidates) suspects.push_back(*key);
+    CO_RETURN_IF_ERROR(co_await recheck_rows(suspects, /*follows_rescan=*/true));
+    for (const auto entry : entries) unresolved_rows_.erase(entry);
     co_return {};
   }
 
@@ -70,7 +137,49 @@ class TableComparator {
   }
 
  private:
+  // Whether the source may store the first `column_count` key columns in another form.
+  bool is_key_ambiguous(size_t column_count) const {
+    return !std::ranges::all_of(std::span(migration_.target.get_key_types()).first(column_count),
+                                &CqlType::is_native);
+  }
+
+  bool has_ambiguous_token() const {
+    return is_key_ambiguous(migration_.target_layout.partition_key_count);
+  }
+
+  // The results are equal if the keys select one row of widecore.
+  std::string encode_normalized_key(const std::vector<std::string>& key) const {
+    ByteBuffer encoded;
+    for (size_t index = 0; index < key.size(); ++index) {
+      const CqlType& type = migration_.target.get_key_types()[index];
+      const std::string value = normalize_value(type, key[index]);
+      if (index < migration_.target_layout.partition_key_count || !validate_value(type, value)) {
+        append_element(encoded, value);
+      } else {
+        append_key_component(encoded, type, /*is_descending=*/false, value);
+      }
+    }
+    return std::string(encoded.view());
+  }
+
+  // Normalization can change the order of the elements of a non-frozen set or map.
+  Row normalize_values(Row row) const {
+    for (TimedValue& value : row.values) {
+      value.value = normalize_value(migration_.target.get_value_type(value.column_index),
+                                    std::move(value.value));
+    }
+    std::ranges::sort(row.values, {}, [](const TimedValue& value) {
+      return std::tie(value.column_index, value.value);
+    });
+    return row;
+  }
+
   std::optional<std::string> find_difference(const Row& left, const Row& right) const {
+    if (!find_exact_difference(left, right)) return std::nullopt;
+    return find_exact_difference(normalize_values(left), normalize_values(right));
+  }
+
+  std::optional<std::string> find_exact_difference(const Row& left, const Row& right) const {
     const auto describe = [&](std::string_view property, size_t column_index) {
       return fmt::format("different {} of {}", property,
                          migration_.target_layout.data_columns[column_index].selector);
@@ -115,18 +224,18 @@ class TableComparator {
     return ttl;
   }
 
-  Task<Result<>> recheck_rows(std::span<const RowKey> keys) {
+  Task<Result<>> recheck_rows(std::span<const RowKey> keys, bool follows_rescan) {
     while (!keys.empty()) {
       std::vector<Task<Result<>>> tasks;
       for (; !keys.empty() && tasks.size() < kMaxConcurrentRecheckCount; keys = keys.subspan(1)) {
-        tasks.push_back(recheck_row(keys.front()));
+        tasks.push_back(recheck_row(keys.front(), follows_rescan));
       }
       CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(tasks)));
     }
     co_return {};
   }
 
-  Task<Result<>> recheck_row(const RowKey& key) {
+  Task<Result<>> recheck_row(const RowKey& key, bool follows_rescan) {
     std::optional<Row> source;
     std::optional<std::string> difference;
     bool is_changing = false;
@@ -138,6 +247,14 @@ class TableComparator {
       difference = find_difference(source, target);
       if (!difference) co_return {};
       is_changing = attempt > 0 && find_difference(previous_source, source);
+      if (!source && target && is_key_ambiguous(key.second.size())) {
+        if (!follows_rescan) {
+          unresolved_rows_.try_emplace(key, find_max_timestamp(*target));
+          co_return {};
+        }
+        // A dual write may have followed the scan.
+        is_changing |= find_max_timestamp(*target) > unresolved_rows_.at(key);
+      }
       if (attempt == kRecheckCount) break;
       // A value may expire slightly earlier on one side.
       const int32_t ttl = std::max(find_imminent_expiry(source), find_imminent_expiry(target));
@@ -162,6 +279,9 @@ class TableComparator {
   const Migration migration_;
   const MigrationOptions& options_ = migration_.options;
   std::set<RowKey> different_rows_;
+  // The rows of the target whose ambiguous key the source lacks, with their greatest timestamps.
+  std::map<RowKey, int64_t> unresolved_rows_;
+  Semaphore rescan_mutex_{1};
   uint64_t changing_row_count_ = 0;
 };
 
@@ -171,6 +291,7 @@ Task<Result<>> compare_tables(Migration migration) {
   TableComparator comparator(migration);
   CO_RETURN_IF_ERROR(co_await migration.traversal.process_ranges(
       std::bind_front(&TableComparator::compare_range, &comparator)));
+  CO_RETURN_IF_ERROR(co_await comparator.resolve_rows(/*min_row_count=*/1));
   co_return comparator.print_summary();
 }
 

@@ -96,6 +96,28 @@ double RingTraversal::compute_completed_percent() const {
 
 Task<Result<>> RingTraversal::record_rows(size_t row_count) {
   row_count_ += row_count;
+  return wait_for_rate_limit(row_count);
+}
+
+Task<Result<>> RingTraversal::rescan_source(ScanCursor cursor,
+                                            std::function<void(const Row&)> visit_row) {
+  for (int retry_count = 0; !cursor.is_at_end();) {
+    const Result<std::vector<Row>> rows = co_await source_.read_page(cursor);
+    if (rows) {
+      retry_count = 0;
+      for (const Row& row : *rows) visit_row(row);
+      CO_RETURN_IF_ERROR(co_await wait_for_rate_limit(rows->size()));
+    } else if (is_transient(rows.error().code) && retry_count < kMaxRetryCount) {
+      fmt::print(stderr, "Retrying after token {}: {}\n", cursor.after_token, rows.error().message);
+      co_await sleep_for(kFirstRetryDelay * (1 << retry_count++));
+    } else {
+      co_return std::unexpected(rows.error());
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> RingTraversal::wait_for_rate_limit(size_t row_count) {
   if (options_.max_rows_per_second != 0 && status_) {
     const MonotonicTime now = get_monotonic_time();
     next_page_time_ = std::max(next_page_time_, now) +

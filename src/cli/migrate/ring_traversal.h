@@ -25,6 +25,8 @@ class RingTraversal {
   Task<Result<>> process_ranges(RangeFunction process_range);
   // Call after each page. It waits for the rate limit, and fails once another range has failed.
   Task<Result<>> record_rows(size_t row_count);
+  // Reads the rest of `cursor` from the source, with the retries and the rate limit of a traversal.
+  Task<Result<>> rescan_source(ScanCursor cursor, std::function<void(const Row&)> visit_row);
   uint64_t get_row_count() const { return row_count_; }
 
  private:
@@ -37,6 +39,7 @@ class RingTraversal {
   Task<Result<>> load_checkpoint();
   Task<Result<bool>> check_oldest_row_is_in_target(ScanCursor cursor);
   Task<> run_worker(const RangeFunction& process_range);
+  Task<Result<>> wait_for_rate_limit(size_t row_count);
   double compute_completed_percent() const;
 
   const MigrationOptions& options_;

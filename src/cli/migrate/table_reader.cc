@@ -50,6 +50,11 @@ Result<> append_elements(const DataColumn& column, size_t column_index, Value co
   return {};
 }
 
+bool is_invalid(const Result<client::PreparedStatement>& statement) {
+  return !statement && (statement.error().code == ErrorCode::invalid_argument ||
+                        statement.error().code == ErrorCode::syntax_error);
+}
+
 }  // namespace
 
 protocol::ValueList bind_key(const std::vector<std::string>& key) {
@@ -60,6 +65,61 @@ protocol::ValueList bind_key(const std::vector<std::string>& key) {
 
 bool TableReader::has_cell_metadata(const DataColumn& column) const {
   return column.kind == Kind::atomic || !options_.collection_timestamp;
+}
+
+Task<Result<client::PreparedStatement>> TableReader::prepare_query(std::string text) {
+  auto statement = co_await session_.prepare_statement(text);
+  if (is_invalid(statement) && statement.error().message.contains("the prepared statement needs")) {
+    co_return client::PreparedStatement(std::move(text), {});
+  }
+  co_return statement;
+}
+
+Task<Result<ResultSet>> TableReader::execute_query(const client::PreparedStatement& statement,
+                                                   std::span<const Value> values,
+                                                   client::RequestOptions options) {
+  options.consistency = consistency_;
+  options.timeout = kReadTimeout;
+  options.is_idempotent = true;
+  if (statement.get_metadata().statement_id.empty()) {
+    return session_.execute_query(statement.get_text(), values, options);
+  }
+  return session_.execute_prepared(statement, values, options);
+}
+
+Task<bool> TableReader::check_lacks_cell_metadata() {
+  for (const DataColumn& column : layout_.data_columns) {
+    if (column.kind == Kind::atomic || !has_cell_metadata(column)) continue;
+    const auto statement = co_await session_.prepare_statement(
+        fmt::format("SELECT writetime({}) FROM {}", column.selector, layout_.name));
+    if (is_invalid(statement)) co_return true;
+  }
+  co_return false;
+}
+
+Task<Result<>> TableReader::fetch_types() {
+  std::vector<protocol::ColumnSpec> columns = scan_.get_metadata().result_columns;
+  if (columns.empty()) {
+    const client::IntegerValue bound(kMaxToken);
+    const Value empty_range[] = {bound, bound};
+    CO_ASSIGN_OR_RETURN(const ResultSet result, co_await execute_query(scan_, empty_range));
+    columns.assign(result.get_columns().begin(), result.get_columns().end());
+  }
+  size_t index = 1;
+  for (; index <= layout_.key_columns.size() && index < columns.size(); ++index) {
+    key_types_.push_back(protocol::decode_type(columns[index].type));
+  }
+  for (const DataColumn& column : layout_.data_columns) {
+    if (index < columns.size()) value_types_.push_back(protocol::decode_type(columns[index].type));
+    index += has_cell_metadata(column) ? 3 : 1;
+  }
+  if (index != columns.size() || key_types_.size() != layout_.key_columns.size()) {
+    co_return protocol::make_malformed_message_error("Rows");
+  }
+  if (protocol::decode_type(columns[0].type).kind != TypeKind::bigint) {
+    co_return make_error(ErrorCode::invalid_argument, "only Murmur3Partitioner is supported");
+  }
+  co_return {};
 }
 
 Task<Result<>> TableReader::prepare_statements() {
@@ -73,27 +133,21 @@ Task<Result<>> TableReader::prepare_statements() {
       query += fmt::format(", writetime({0}), ttl({0})", column.selector);
   }
   query += fmt::format(" FROM {} WHERE ", layout_.name);
-  auto scan =
-      co_await session_.prepare_statement(fmt::format("{0}{1} > ? AND {1} <= ?", query, token));
-  if (!scan && !options_.collection_timestamp &&
-      (scan.error().code == ErrorCode::invalid_argument ||
-       scan.error().code == ErrorCode::syntax_error)) {
+  auto scan = co_await prepare_query(fmt::format("{0}{1} > ? AND {1} <= ?", query, token));
+  if (is_invalid(scan) && co_await check_lacks_cell_metadata()) {
     scan.error().message +=
         "; a server older than Cassandra 5 cannot return the timestamps and TTLs of non-frozen "
         "collections and user types: use --collection-timestamp (docs/migration.md)";
   }
   CO_ASSIGN_OR_RETURN(scan_, std::move(scan));
-  constexpr Bytes kBigintOption{"\0\2", 2};
-  if (scan_.get_metadata().result_columns[0].type != kBigintOption) {
-    co_return make_error(ErrorCode::invalid_argument, "only Murmur3Partitioner is supported");
-  }
-  CO_ASSIGN_OR_RETURN(row_query_,
-                      co_await session_.prepare_statement(
-                          query + layout_.format_key_condition(layout_.key_columns.size())));
+  CO_RETURN_IF_ERROR(co_await fetch_types());
+  CO_ASSIGN_OR_RETURN(
+      row_query_,
+      co_await prepare_query(query + layout_.format_key_condition(layout_.key_columns.size())));
   CO_ASSIGN_OR_RETURN(
       static_row_query_,
-      co_await session_.prepare_statement(
-          query + layout_.format_key_condition(layout_.partition_key_count) + " LIMIT 1"));
+      co_await prepare_query(query + layout_.format_key_condition(layout_.partition_key_count) +
+                             " LIMIT 1"));
   co_return {};
 }
 
@@ -140,12 +194,10 @@ Task<Result<std::vector<Row>>> TableReader::read_page(ScanCursor& cursor) {
   const client::IntegerValue last_bound(cursor.last_token);
   const Value bounds[] = {first_bound, last_bound};
   const MonotonicTime read_time = get_monotonic_time();
-  CO_ASSIGN_OR_RETURN(const ResultSet result,
-                      co_await session_.execute_prepared(scan_, bounds,
-                                                         {.consistency = consistency_,
-                                                          .timeout = kReadTimeout,
-                                                          .page_size = options_.page_size,
-                                                          .paging_state = cursor.paging_state}));
+  CO_ASSIGN_OR_RETURN(
+      const ResultSet result,
+      co_await execute_query(
+          scan_, bounds, {.page_size = options_.page_size, .paging_state = cursor.paging_state}));
   std::vector<std::string> partition_key = cursor.partition_key;
   CO_ASSIGN_OR_RETURN(std::vector<Row> rows, decode_rows(result, read_time, partition_key));
   cursor.partition_key = std::move(partition_key);
@@ -161,10 +213,10 @@ Task<Result<std::vector<Row>>> TableReader::read_page(ScanCursor& cursor) {
 Task<Result<std::optional<Row>>> TableReader::read_row(const std::vector<std::string>& key) {
   const protocol::ValueList values = bind_key(key);
   const MonotonicTime read_time = get_monotonic_time();
-  CO_ASSIGN_OR_RETURN(const ResultSet result,
-                      co_await session_.execute_prepared(
-                          key.size() == layout_.key_columns.size() ? row_query_ : static_row_query_,
-                          values, {.consistency = consistency_, .timeout = kReadTimeout}));
+  CO_ASSIGN_OR_RETURN(
+      const ResultSet result,
+      co_await execute_query(
+          key.size() == layout_.key_columns.size() ? row_query_ : static_row_query_, values));
   std::vector<std::string> partition_key;
   CO_ASSIGN_OR_RETURN(std::vector<Row> rows, decode_rows(result, read_time, partition_key));
   for (Row& row : rows) {

@@ -52,8 +52,18 @@ class TableReader {
   Task<Result<std::optional<Row>>> read_row(const std::vector<std::string>& key);
   // Returns the key as JSON, or in hexadecimal if the row cannot be read.
   Task<std::string> format_key(const std::vector<std::string>& key);
+  const std::vector<CqlType>& get_key_types() const { return key_types_; }
+  const CqlType& get_value_type(size_t column_index) const { return value_types_[column_index]; }
 
  private:
+  // The result has no id if the statement is too large for the server's statement cache.
+  Task<Result<client::PreparedStatement>> prepare_query(std::string text);
+  Task<Result<client::ResultSet>> execute_query(const client::PreparedStatement& statement,
+                                                std::span<const client::Value> values,
+                                                client::RequestOptions options = {});
+  // Whether the server refuses writetime() for a non-frozen column whose timestamps are read.
+  Task<bool> check_lacks_cell_metadata();
+  Task<Result<>> fetch_types();
   bool has_cell_metadata(const DataColumn& column) const;
   // Omits the static row of the partition `partition_key`, and updates that to the last partition.
   Result<std::vector<Row>> decode_rows(const client::ResultSet& result, MonotonicTime read_time,
@@ -66,6 +76,8 @@ class TableReader {
   client::PreparedStatement scan_;
   client::PreparedStatement row_query_;
   client::PreparedStatement static_row_query_;
+  std::vector<CqlType> key_types_;
+  std::vector<CqlType> value_types_;  // By data column.
 };
 
 // The result points into `key`.

@@ -1,0 +1,48 @@
+"""A CQL proxy that replaces bytes, so that widecore can imitate another server."""
+
+import socket
+import socketserver
+import threading
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+
+from harness.frames import CQL_PORT, HEADER, Frame, Opcode
+
+
+def relay_frames(
+    sender: socket.socket, receiver: socket.socket, replacements: Mapping[bytes, bytes]
+) -> None:
+    with suppress(OSError), sender.makefile("rb") as reader:
+        receiver.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while len(header := reader.read(HEADER.size)) == HEADER.size:
+            version, flags, stream, opcode, size = HEADER.unpack(header)
+            body = reader.read(size)
+            # A client would bypass the proxy through an advertised shard-aware port.
+            if opcode == Opcode.SUPPORTED:
+                body = bytes(2)
+            for old, new in replacements.items():
+                body = body.replace(old, new)
+            receiver.sendall(Frame(opcode, body, stream, flags, version).encode())
+    with suppress(OSError):
+        receiver.shutdown(socket.SHUT_RDWR)
+
+
+@contextmanager
+def run_rewriting_proxy(address: str, replacements: Mapping[bytes, bytes]) -> Iterator[int]:
+    """Yields a port of `address`. `replacements` apply to the frame bodies of both directions."""
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with socket.create_connection((address, CQL_PORT)) as node:
+                arguments = (node, self.request, replacements)
+                thread = threading.Thread(target=relay_frames, args=arguments)
+                thread.start()
+                relay_frames(self.request, node, replacements)
+                thread.join()
+
+    with socketserver.ThreadingTCPServer((address, 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield server.server_address[1]
+        finally:
+            server.shutdown()
