@@ -1,5 +1,7 @@
 #include "cql/marker_refresh.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "cql/prepared_statement.h"
 #include "cql/statement_id.h"
@@ -103,10 +105,14 @@ bool MarkerRefresh::is_tracked(const PreparedStatement& statement) const {
 }
 
 MarkerRefresh::Progress& MarkerRefresh::get_progress(const PreparedStatement& statement) {
+  Progress& progress = progress_by_statement_id_[statement.id];
+  progress.last_lookup_index = ++lookup_count_;
   if (progress_by_statement_id_.size() > kMaxStatementCount) {
-    progress_by_statement_id_.erase(progress_by_statement_id_.begin());
+    progress_by_statement_id_.erase(
+        std::ranges::min_element(progress_by_statement_id_, {},
+                                 [](const auto& entry) { return entry.second.last_lookup_index; }));
   }
-  return progress_by_statement_id_[statement.id];
+  return progress;
 }
 
 Result<> MarkerRefresh::check_values(const PreparedStatement& statement,

@@ -35,6 +35,7 @@ class MarkerRefresh {
   enum class Driver : uint8_t { other, nodejs, scylla_python, cassandra_python };
   struct Progress {
     uint64_t marker_digest = 0;
+    uint64_t last_lookup_index = 0;
     uint8_t prepare_count = 0;  // Of those that followed an Unprepared error.
     bool is_prepare_requested = false;
   };
@@ -47,6 +48,7 @@ class MarkerRefresh {
   // Whether a batch entry may have been encoded before a change of a table of `statement`.
   bool may_be_outdated(const PreparedStatement& statement,
                        std::span<const protocol::Value> values) const;
+  // Evicts the least recently used entry beyond kMaxStatementCount.
   Progress& get_progress(const PreparedStatement& statement);
 
   Driver driver_ = Driver::other;
@@ -60,6 +62,7 @@ class MarkerRefresh {
   // The batch of the next record_unprepared_batch() has such a value.
   bool is_unprepared_batch_invalid_ = false;
   std::map<std::string, Progress, std::less<>> progress_by_statement_id_;
+  uint64_t lookup_count_ = 0;
 };
 
 }  // namespace widecore::cql

@@ -310,8 +310,55 @@ class MarkerRefreshTest : public StatementIdTest {
     }
   }
 
+  static std::string make_point_write(int key) {
+    return fmt::format("UPDATE t SET points = [?] WHERE k = {}", key);
+  }
+
+  // Executes `text` as the Node.js driver does, but with at most three attempts.
+  std::optional<ErrorCode> execute_with_refresh(const std::string& text) {
+    std::optional<ErrorCode> code = ErrorCode::unprepared;
+    for (int attempt = 0; attempt < 3 && code == ErrorCode::unprepared; ++attempt) {
+      id_ = prepare_statement(text).statement_id;
+      code = write_point(3);
+    }
+    return code;
+  }
+
   std::string id_;
 };
+
+TEST_F(MarkerRefreshTest, NodejsExecutesMoreStatementsThanAConnectionTracks) {
+  execute_statements({"ALTER TYPE point ADD z int"});
+  connect_driver("Apache Cassandra Node.js Driver");
+  ASSERT_EQ(execute_with_refresh(make_point_write(0)), std::nullopt);
+  const std::string frequent_id = id_;
+  for (int key = 1; key < 2500; ++key) {
+    ASSERT_EQ(execute_with_refresh(make_point_write(key)), std::nullopt) << key;
+    id_ = frequent_id;
+    ASSERT_EQ(write_point(3), std::nullopt) << key;
+  }
+}
+
+// A known issue: each refresh evicts the progress of another statement of the batch.
+TEST_F(MarkerRefreshTest, KnownIssueBatchOfMoreStatementsThanAConnectionTracksNeverEnds) {
+  execute_statements({"ALTER TYPE point ADD z int"});
+  connect_driver("Apache Cassandra Node.js Driver");
+  const std::string value = encode_integer(-1) + encode_integer(-1) + encode_integer(-1);
+  std::map<std::string, std::string> text_by_id;
+  protocol::BatchRequest batch;
+  const auto add_statements_and_send = [&](size_t statement_count) {
+    while (text_by_id.size() < statement_count) {
+      const std::string text = make_point_write(static_cast<int>(text_by_id.size()));
+      const auto entry = text_by_id.emplace(prepare_statement(text).statement_id, text).first;
+      batch.entries.push_back({true, entry->first, {Value(value)}});
+    }
+    for (const auto& [id, text] : text_by_id) EXPECT_EQ(execute_with_refresh(text), std::nullopt);
+    return get_error_code(send_request(batch));
+  };
+  ASSERT_EQ(add_statements_and_send(2048), std::nullopt);
+  const bool is_unprepared = add_statements_and_send(2049) == ErrorCode::unprepared;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unprepared), "is_unprepared");
+}
 
 TEST_F(MarkerRefreshTest, RepeatedNodejsBatchStoresNoNullInARenamedField) {
   connect_driver("Apache Cassandra Node.js Driver");
