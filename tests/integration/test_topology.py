@@ -47,6 +47,18 @@ def test_no_write_is_lost_when_all_original_replicas_leave(
     assert peers == {first.address, fifth.address}
 
 
+def test_erasure_on_a_decommissioned_node_names_the_remedy(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=4, cores_per_node=1))
+    create_records_table(cluster.open_session(cluster.nodes[0]))
+    leaving = cluster.nodes[3]
+    leaving.run_admin_command("decommission")
+    refusal = run_widecore("admin", "--host", leaving.address, "erase-deleted-data", check=False)
+    assert refusal.returncode != 0
+    assert "empty its data directory" in refusal.stderr
+
+
 def test_decommissioned_node_completes_the_writes_that_it_has_accepted(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:

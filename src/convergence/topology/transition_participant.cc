@@ -421,7 +421,12 @@ Task<Result<>> TransitionParticipant::discard_foreign_data() {
     co_return Result<>();
   }
   const auto check_ranges_are_stable = [this]() -> Result<> {
-    if (has_stable_ranges(*context_.get_metadata())) return {};
+    const auto metadata = context_.get_metadata();
+    if (has_stable_ranges(*metadata)) return {};
+    if (metadata->get_node(metadata->get_local_node_id()).state == cluster::MemberState::removed) {
+      return make_error(ErrorCode::conflict,
+                        "this node has left the cluster; stop it and empty its data directory");
+    }
     return make_error(ErrorCode::conflict, "a topology change is in progress; wait for its end");
   };
   CO_RETURN_IF_ERROR(co_await context_.get_cluster().catch_up_with_log());
