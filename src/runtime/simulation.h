@@ -69,6 +69,8 @@ class SimulatedMachine {
   // SIGSTOP and SIGCONT. The kernel still accepts connections and buffers input.
   void pause_process();
   void resume_process();
+  // Stops the thread of `core` until resume_process().
+  void pause_core(CoreId core);
   // Completes wait_for_termination_signal().
   void send_termination_signal();
 

@@ -19,6 +19,8 @@ constexpr Duration kSaveTimeout = 200ms;
 // Peers do not wait for a witness whose log takes longer to sync. The failure detector needs as
 // long for a frozen process, and a FenceRequest times out soon after.
 constexpr Duration kLogStallTimeout = 2500ms;
+// Nor do they wait for a replay whose log reads have blocked or failed for this long.
+constexpr Duration kLogReadStallTimeout = 5s;
 constexpr Duration kFinalObservationTimeout = 300ms;
 constexpr Duration kReplayWaitTimeout = 1s;
 // Longer than the delay after which the writes of a dead coordinator are replayed.
@@ -64,8 +66,11 @@ Task<> Witness::run_observation_loop() {
       neighbors_ = list_replica_neighbors(*metadata);
       neighbors_epoch = metadata->get_epoch();
     }
+    // Both captures block on a core that runs no tasks, which cannot sync its log either.
+    const auto wait_entry = log_wait_start_times_.insert(get_monotonic_time());
     const DiskPosition local_position = co_await context_.capture_position();
     const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
+    log_wait_start_times_.erase(wait_entry);
     std::set<NodeId> peers = neighbors_;
     for (const auto& core_cursors : cursors->by_core) {
       for (const auto& [peer, cursor] : core_cursors.cursors) peers.insert(peer);
@@ -256,6 +261,17 @@ Task<> Witness::track_log_wait(Task<> wait) {
   log_wait_start_times_.erase(entry);
 }
 
+Task<Result<>> Witness::check_log_reads() {
+  const auto evaluate = [](const RecoveryCore& core) {
+    return core.store->get_log_read_stall_duration();
+  };
+  if (std::ranges::max(co_await context_.run_on_cores(evaluate)) < kLogReadStallTimeout) {
+    co_return Result<>();
+  }
+  co_return make_error(ErrorCode::replica_failure, "the commit log has been unreadable for {} s",
+                       to_seconds(kLogReadStallTimeout));
+}
+
 Result<> Witness::check_log_progress() const {
   if (log_wait_start_times_.empty() ||
       get_monotonic_time() - *log_wait_start_times_.begin() < kLogStallTimeout) {
@@ -325,7 +341,11 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
     co_await track_log_wait(rewind_cursors(request.node));
     state.has_requested_replay = true;
   }
-  CO_RETURN_IF_ERROR(co_await wait_for_restart_replay(request.node, deadline));
+  if (const Result<> replayed = co_await wait_for_restart_replay(request.node, deadline);
+      !replayed) {
+    CO_RETURN_IF_ERROR(co_await check_log_reads());
+    co_return std::unexpected(replayed.error());
+  }
   const bool needs_pull =
       co_await holds_on_any_core(&replication::CatchUpService::has_dropped_writes, request.node);
   // Pulls need a checked disk, and the check needs space to save its result.

@@ -4,6 +4,9 @@ namespace widecore::convergence {
 namespace {
 
 constexpr Duration kHandoverTimeout = 10s;
+// A peer that has answered observations for this long has saved the observing run. That run then
+// inherits nothing, because an inherited observation also verifies a disk that shows it as absent.
+constexpr Duration kRunSaveDuration = 2s;
 
 }  // namespace
 
@@ -24,7 +27,9 @@ std::shared_ptr<WitnessHandover::RunState> WitnessHandover::get_run_state() {
 
 void WitnessHandover::record_observation(NodeId peer, const DiskPosition& position) {
   const std::shared_ptr<RunState> run = get_run_state();
-  run->observed_peers.insert(peer);
+  const MonotonicTime now = get_monotonic_time();
+  run->observed_peers.try_emplace(peer, ObservationInterval{now, now}).first->second.last_time =
+      now;
   // That boot has not ended at the inherited position.
   std::erase_if(run->observations_by_peer[peer], [&](const InheritedObservation& observation) {
     return observation.position.boot_id == position.boot_id;
@@ -64,7 +69,12 @@ WaitGroup& WitnessHandover::request_handovers(const std::set<NodeId>& neighbors,
   const std::shared_ptr<RunState> run = get_run_state();
   std::map<NodeId, std::vector<NodeId>> peers_by_source;
   for (const NodeId peer : neighbors) {
-    if (sources.contains(peer) || run->observed_peers.contains(peer)) continue;
+    if (sources.contains(peer)) continue;
+    if (const auto entry = run->observed_peers.find(peer);
+        entry != run->observed_peers.end() &&
+        entry->second.last_time - entry->second.first_time >= kRunSaveDuration) {
+      continue;
+    }
     for (const NodeId source : sources) {
       if (run->requested_peers_by_source[source].insert(peer).second) {
         peers_by_source[source].push_back(peer);

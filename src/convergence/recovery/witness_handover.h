@@ -19,7 +19,8 @@ class WitnessHandover {
 
   void start(DeliveryWait wait_for_delivery);
   // Asks each of `sources`, until it has answered once, about the other `neighbors` that this
-  // ObservationRun has not observed. The result completes with the requests.
+  // ObservationRun has not observed, or so briefly that their disks may not show the run. The
+  // result completes with the requests.
   WaitGroup& request_handovers(const std::set<NodeId>& neighbors, const std::set<NodeId>& sources);
   void record_observation(NodeId peer, const DiskPosition& position);
   std::vector<InheritedObservation> list_inherited_observations(NodeId peer);
@@ -31,11 +32,16 @@ class WitnessHandover {
   bool is_new_neighbor(NodeId peer);
 
  private:
+  struct ObservationInterval {
+    MonotonicTime first_time;
+    MonotonicTime last_time;
+  };
+
   struct RunState {
     uint64_t pause_count = 0;
     std::optional<std::set<NodeId>> initial_neighbors;
     bool is_catching_up = false;  // While record_neighbors_after_catch_up() runs.
-    std::set<NodeId> observed_peers;
+    std::map<NodeId, ObservationInterval> observed_peers;
     std::map<NodeId, std::set<NodeId>> requested_peers_by_source;
     std::map<NodeId, std::vector<InheritedObservation>> observations_by_peer;
   };

@@ -61,6 +61,7 @@ void SimulatedBackend::schedule_iteration(MonotonicTime time) {
   iteration_times_.push_back(time);
   events_.schedule_at(time, [this] {
     iteration_times_.pop_back();
+    if (process_.paused_core && &process_.cores[*process_.paused_core] == this) return;
     if (!core_.is_stopped() && !process_.is_paused) run_iteration();
   });
 }

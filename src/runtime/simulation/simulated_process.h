@@ -57,6 +57,7 @@ class SimulatedProcess {
   SimulatedNetworkDriver network_driver;
   std::deque<SimulatedBackend> cores;
   bool is_paused = false;
+  std::optional<CoreId> paused_core;
 };
 
 }  // namespace widecore

@@ -98,8 +98,13 @@ void SimulatedMachine::pause_process() {
   if (is_running()) process_->is_paused = true;
 }
 
+void SimulatedMachine::pause_core(CoreId core) {
+  if (is_running()) process_->paused_core = core;
+}
+
 void SimulatedMachine::resume_process() {
   if (!is_running()) return;
+  process_->paused_core.reset();
   process_->is_paused = false;
   for (SimulatedBackend& backend : process_->cores) backend.handle_external_wakeup();
 }
