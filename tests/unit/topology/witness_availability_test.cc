@@ -205,6 +205,21 @@ class DroppedBacklogWitnessTest : public WitnessAvailabilityTest {
   }
 };
 
+TEST_F(DroppedBacklogWitnessTest, KnownIssuePullIsAwaitedAfterItsSourceIsDown) {
+  const NodeId source = get_member_id(kFaulty);
+  start_node(kRestarted);
+  const auto is_pulling = [&] {
+    return is_serving(kRestarted) && get_context(kRestarted).pending_pull_sources.contains(source);
+  };
+  ASSERT_TRUE(simulation_.run_until(is_pulling, 40s));
+  machines_[kFaulty]->pause_process();
+  const bool is_verified = recovers_within(kRestarted, 8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_verified), "is_verified");
+  EXPECT_FALSE(get_context(kRestarted).get_cluster().is_node_up(source));
+  ASSERT_TRUE(recovers_within(kRestarted, 1min));
+  expect_stored_keys(kRestarted, 2);
+}
+
 TEST_F(DroppedBacklogWitnessTest, KnownIssueWitnessInheritsNoObservationBeforeItsRepair) {
   machines_[kFaulty]->cut_power();
   start_node(kRestarted);
