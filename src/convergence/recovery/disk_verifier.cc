@@ -40,6 +40,18 @@ bool is_observer_active(const RecoveryState& state, NodeId witness,
          state.active_witnesses->at(witness).boot_id == observation.run.boot_id;
 }
 
+// Returns Loss::first_unrepaired_sequence by core, for the rounds of `peer_state` in `span` that
+// the disk lacks. It is empty if an earlier boot has found them, and so ran after the disk's
+// return.
+LogPositions find_unrepaired_sequences(const RecoveryState& state, const PurgeState& peer_state,
+                                       TokenSpan span) {
+  const auto is_known = [](const RangePurgeState& missed, const RangePurgeState& remote) {
+    return remote.min_copy_epoch <= missed.epoch;
+  };
+  if (!state.missed_purge_state.list_matching_spans(peer_state, span, is_known).empty()) return {};
+  return state.first_unchecked_sequences;
+}
+
 }  // namespace
 
 void DiskVerifier::start() {
@@ -161,6 +173,8 @@ Task<> DiskVerifier::update_restrictions() {
   wait_reason_ = describe_missing_replicas();
   TableSpans unverified = compute_unverified_spans(heard_peers_);
   if (accepts_missing_witnesses_ && !std::exchange(unverified, {}).is_empty()) {
+    context_.has_skipped_verification = true;
+    context_.state.may_have_backdated_writes = true;
     log_warning("serving without a complete verification: {}", wait_reason_);
   }
   removing_replicas_.clear();
@@ -543,14 +557,23 @@ Task<Result<>> DiskVerifier::compare_purge_state(NodeId peer, const PurgeState& 
       const bool predates_purge_round =
           !context_.purge.get_state().list_matching_spans(peer_state, span, is_fenced).empty();
       // If the disk is an old copy, the peer's observation has added a loss that is not redundant.
-      context_.add_loss_on_all_cores({.table_id = part.table_id,
-                                      .span = span,
-                                      .is_damaged = true,
-                                      .is_redundant = true,
-                                      .predates_purge_round = predates_purge_round});
+      Loss loss{.table_id = part.table_id,
+                .span = span,
+                .is_damaged = true,
+                .is_redundant = true,
+                .predates_purge_round = predates_purge_round};
+      LogPositions sequences;
+      if (predates_purge_round)
+        sequences = find_unrepaired_sequences(context_.initial_state, peer_state, span);
+      sequences.resize(context_.cores.size());
+      for (; loss.core < sequences.size(); ++loss.core) {
+        loss.first_unrepaired_sequence = sequences[loss.core];
+        context_.add_loss(loss);
+      }
     }
   }
   if (!is_behind) co_return Result<>();
+  context_.state.missed_purge_state.merge_from(peer_state);
   if (has_new_damage) {
     log_warning("this disk is older than the purge horizon of {}, and will be rebuilt",
                 context_.format_node(peer));

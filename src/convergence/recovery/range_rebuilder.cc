@@ -371,6 +371,7 @@ Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
     std::erase(context_.state.losses, job.loss);
     job.loss.is_damaged = false;
     job.loss.predates_purge_round = false;
+    job.loss.first_unrepaired_sequence = 0;
     context_.add_loss(job.loss);
   }
   if (!accepts_data_loss) std::erase_if(jobs, [](const Job& job) { return !job.has_all_sources; });
@@ -401,10 +402,14 @@ Task<Result<bool>> RangeRebuilder::discard_if_safe(const Job& job) {
   bool is_safe = job.range.is_gained || cluster::intersects_all_quorums(
                                             context_.get_metadata()->get_topology(),
                                             *job.range.placement, job.loss.span.last, is_intact);
+  const bool is_only_outdated = is_safe && job.loss.predates_purge_round;
   // A write below a quorum may be stored only here.
-  if (is_safe && !job.range.is_gained && !job.loss.predates_purge_round) {
-    CO_ASSIGN_OR_RETURN(is_safe,
-                        co_await wait_for_delivery_to_sources(context_, job.loss, intact_sources));
+  if (is_safe && !job.range.is_gained) {
+    const auto wait_for_writes =
+        job.loss.predates_purge_round && !context_.state.may_have_backdated_writes
+            ? wait_for_delivery_since_rollback
+            : wait_for_delivery_to_sources;
+    CO_ASSIGN_OR_RETURN(is_safe, co_await wait_for_writes(context_, job.loss, intact_sources));
   }
   if (is_safe) {
     CO_RETURN_IF_ERROR(co_await discard_span(job.loss));
@@ -419,9 +424,11 @@ Task<Result<bool>> RangeRebuilder::discard_if_safe(const Job& job) {
     CO_RETURN_IF_ERROR(co_await wait_for_delivery(context_, job.loss, holder));
     co_return true;
   }
-  wait_reason_ =
-      "this replica has lost data, and has rows that no intact replica has; to keep them, see the "
-      "admin command accept-data-loss";
+  wait_reason_ = fmt::format(
+      "{}, and has rows that no intact replica has; to keep them, see the admin command "
+      "accept-data-loss",
+      is_only_outdated ? "this disk predates a purge round, has lost the backlog of later writes"
+                       : "this replica has lost data");
   co_return false;
 }
 

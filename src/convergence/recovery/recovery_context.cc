@@ -23,6 +23,20 @@ bool is_isolated(const cluster::ClusterService& cluster) {
           metadata->get_topology().count_participants() >= kMinIsolationMemberCount);
 }
 
+// Call before the boot that starts at `positions` is added to `state`.
+void update_unchecked_sequences(RecoveryState& state, const LogPositions& positions) {
+  // A shortened log, or that of a new core count, reuses sequences.
+  if (state.boots.empty() || !has_reached_positions(positions, state.boots.back().log_positions)) {
+    state.first_unchecked_sequences.clear();
+    for (Loss& loss : state.losses) loss.first_unrepaired_sequence = 0;
+  }
+  if (std::exchange(state.is_last_boot_checked, false)) {
+    state.first_unchecked_sequences = positions;
+    for (storage::LogSequence& sequence : state.first_unchecked_sequences) ++sequence;
+    if (state.losses.empty()) state.may_have_backdated_writes = false;
+  }
+}
+
 }  // namespace
 
 RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
@@ -60,6 +74,7 @@ Task<Result<>> RecoveryContext::load_state() {
   }
   // Without its purge state, the disk could be from before a purge round and not show it.
   if (!is_purge_state_known()) add_total_loss(true, "its purge state is damaged");
+  update_unchecked_sequences(state, positions);
   state.start_boot(get_random()(), positions);
   initial_state = state;
   co_return co_await save_state();
@@ -86,7 +101,9 @@ Task<> RecoveryContext::publish_restrictions() {
                                                         .missed_purge_rounds = missed_purge_rounds,
                                                         .unwitnessed = unwitnessed,
                                                         .unchecked = unchecked});
+  const bool predates_purge_round = std::ranges::any_of(state.losses, &Loss::predates_purge_round);
   for (Restrictions& core_restrictions : restrictions) {
+    core_restrictions.predates_purge_round = predates_purge_round;
     if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(0);
     if (!first_unknown_table_id) continue;
     for (TableSpans* spans : {&core_restrictions.unverified, &core_restrictions.unwitnessed,
@@ -154,6 +171,8 @@ Task<DiskPosition> RecoveryContext::capture_position() {
 }
 
 void RecoveryContext::record_active_witnesses() {
+  state.is_last_boot_checked = unverified.is_empty() && provisionally_verified.is_empty() &&
+                               !first_unknown_table_id && !has_skipped_verification;
   if (unverified.has_whole_tables() || first_unknown_table_id || !pending_pull_sources.empty()) {
     auto witnesses = initial_state.active_witnesses.value_or(std::map<NodeId, ObservationRun>());
     for (const auto& [peer, run] : active_witnesses) {

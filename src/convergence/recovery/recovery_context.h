@@ -123,6 +123,8 @@ class RecoveryContext {
   cluster::Epoch witness_epoch = 0;
   // Set once a peer has reported its epoch, or the node has found that it has no peers.
   bool is_schema_confirmed = false;
+  // Set if the operator has ended the verification without the witnesses that it needed.
+  bool has_skipped_verification = false;
   // Set from add_total_loss() until no loss remains.
   bool is_total_loss_pending = false;
   Event has_new_losses;

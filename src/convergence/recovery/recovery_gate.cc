@@ -54,6 +54,10 @@ bool RecoveryGate::can_coordinate_quorum_writes(TableId table_id, Token token) c
          !restrictions_.unwitnessed.overlaps_span(table_id, {token, token});
 }
 
+bool RecoveryGate::should_retain_backlog() const {
+  return !restrictions_.unverified.is_empty() || restrictions_.predates_purge_round;
+}
+
 void RecoveryGate::install_restrictions(const Restrictions& restrictions) {
   restrictions_ = restrictions;
   set_suspended(is_suspended_);

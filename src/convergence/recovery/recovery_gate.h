@@ -43,6 +43,8 @@ struct Restrictions {
   TableSpans missed_purge_rounds;
   TableSpans unwitnessed;  // See RecoveryContext::unwitnessed.
   TableSpans unchecked;    // See RecoveryContext::unchecked.
+  // Whether a loss of any core has Loss::predates_purge_round.
+  bool predates_purge_round = false;
 
   bool operator==(const Restrictions&) const = default;
 };
@@ -55,6 +57,7 @@ class RecoveryGate final : public replication::RecoveryHooks {
   bool can_serve_reads(TableId table_id, Token first, Token last) const override;
   bool can_serve_pulls(TableId table_id, Token first, Token last) const override;
   bool can_coordinate_quorum_writes(TableId table_id, Token token) const override;
+  bool should_retain_backlog() const override;
 
   void install_restrictions(const Restrictions& restrictions);
   // A suspended node serves no reads: see cluster::Suspension.

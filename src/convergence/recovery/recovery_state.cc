@@ -10,7 +10,7 @@
 namespace widecore::convergence {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCRS", 3};
+constexpr RecordFormat kStateFormat{"WCRS", 4};
 
 }  // namespace
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/uuid.h"
+#include "convergence/purge/purge_state.h"
 #include "model/placement.h"
 #include "runtime/task.h"
 #include "storage/log_record.h"
@@ -61,11 +62,14 @@ struct Loss {
   bool is_redundant = false;
   // True if a purge round has repaired the other replicas from a later state of this disk.
   bool predates_purge_round = false;
-  WIDECORE_FIELDS(core, table_id, span, is_damaged, is_redundant, predates_purge_round)
+  // That state had the core's log records before this one.
+  storage::LogSequence first_unrepaired_sequence = 0;
+  WIDECORE_FIELDS(core, table_id, span, is_damaged, is_redundant, predates_purge_round,
+                  first_unrepaired_sequence)
 
   auto get_sort_key() const {
     return std::tuple(table_id, span.first, span.last, core, is_damaged, is_redundant,
-                      predates_purge_round);
+                      predates_purge_round, first_unrepaired_sequence);
   }
   bool operator==(const Loss&) const = default;
 };
@@ -107,10 +111,23 @@ struct RecoveryState {
   uint64_t verified_boot_id = 0;  // The boot that recorded `active_witnesses`.
   // The spans that this boot had not verified. `active_witnesses` does not apply to them.
   std::map<TableId, std::vector<TokenSpan>> unverified_spans;
+  // Whether witnesses have verified all ranges in the last boot.
+  bool is_last_boot_checked = false;
+  // The first log sequence of each core after the last earlier boot of that kind, or empty if that
+  // is unknown. If the disk is an old copy, only the records from there on are from after its
+  // return.
+  LogPositions first_unchecked_sequences;
+  // The states of the peers that have shown this disk to be behind. Their rounds may have preceded
+  // `first_unchecked_sequences`.
+  PurgeState missed_purge_state;
+  // Set from the operator's end of a verification until a checked boot ends without a loss. An old
+  // disk then logs writes with its old confirmed time, so a purge fence may refuse their replay.
+  bool may_have_backdated_writes = false;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
                   copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number,
                   resumption_placement_epoch, active_witnesses, boots_by_witness, verified_boot_id,
-                  unverified_spans)
+                  unverified_spans, is_last_boot_checked, first_unchecked_sequences,
+                  missed_purge_state, may_have_backdated_writes)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);

@@ -28,14 +28,19 @@ Task<Result<bool>> check_redundancy(const RecoveryCore& core, const Loss& loss, 
 }
 
 // One complete source is enough, so a source with a full disk does not delay the rebuild.
-Task<Result<bool>> wait_for_source_cursors(const RecoveryCore& core,
-                                           std::span<const NodeId> sources) {
+// With `first_sequence`, a source is incomplete only if a record from that one on was lost.
+Task<Result<bool>> wait_for_source_cursors(
+    const RecoveryCore& core, std::span<const NodeId> sources,
+    std::optional<storage::LogSequence> first_sequence = {}) {
   const storage::LogSequence last_sequence = core.store->get_durable_sequence();
   const replication::CatchUpService& catch_up = core.coordinator->get_catch_up();
   const auto has_no_backlog = [&](NodeId id) {
     return catch_up.get_delivery_state(id, last_sequence) != DeliveryState::pending;
   };
   const auto has_all_writes = [&](NodeId id) {
+    if (first_sequence) {
+      return has_no_backlog(id) && catch_up.get_lost_records_end(id) <= *first_sequence;
+    }
     return catch_up.get_delivery_state(id, last_sequence) > DeliveryState::dropped_writes;
   };
   const MonotonicTime deadline = get_monotonic_time() + kDeliveryTimeout;
@@ -76,6 +81,14 @@ Task<Result<bool>> wait_for_delivery_to_sources(RecoveryContext& context, const 
                                                 std::span<const NodeId> sources) {
   co_return co_await run_on_core(
       loss.core, [&] { return wait_for_source_cursors(context.cores[loss.core], sources); });
+}
+
+Task<Result<bool>> wait_for_delivery_since_rollback(RecoveryContext& context, const Loss& loss,
+                                                    std::span<const NodeId> sources) {
+  co_return co_await run_on_core(loss.core, [&] {
+    return wait_for_source_cursors(context.cores[loss.core], sources,
+                                   loss.first_unrepaired_sequence);
+  });
 }
 
 Task<Result<bool>> is_span_redundant(RecoveryContext& context, const Loss& loss, NodeId holder) {

@@ -21,6 +21,11 @@ Task<Result<>> wait_for_delivery(RecoveryContext& context, const Loss& loss, Nod
 Task<Result<bool>> wait_for_delivery_to_sources(RecoveryContext& context, const Loss& loss,
                                                 std::span<const NodeId> sources);
 
+// Like wait_for_delivery_to_sources(), for a disk from before a purge round. It disregards the
+// records before Loss::first_unrepaired_sequence, and those that a purge fence refuses.
+Task<Result<bool>> wait_for_delivery_since_rollback(RecoveryContext& context, const Loss& loss,
+                                                    std::span<const NodeId> sources);
+
 // Tells whether `holder` has every write that remains of `loss` here, except those that the commit
 // log still holds for it. What else remains are rows whose tombstones were lost.
 // Errors: not_ready, and those of RepairService.

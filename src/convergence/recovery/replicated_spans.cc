@@ -107,6 +107,8 @@ std::vector<Loss> split_losses(std::span<const Loss> losses,
       part.is_damaged |= loss.is_damaged;
       part.is_redundant &= loss.is_redundant;
       part.predates_purge_round |= loss.predates_purge_round;
+      part.first_unrepaired_sequence =
+          std::max(part.first_unrepaired_sequence, loss.first_unrepaired_sequence);
     }
   }
   std::vector<Loss> result;

@@ -106,7 +106,9 @@ void CatchUpService::confirm_cursor(NodeId peer, LogSequence cursor) {
 void CatchUpService::rewind_cursor(NodeId peer, LogSequence first, LogSequence last) {
   PendingWrites& pending = deliveries_.get_pending_writes();
   if (!is_backlog_recovered_) early_restarted_peers_.insert(peer);
-  if (unconfirmed_drops_.contains(peer)) deliveries_.mark_for_repair(peer);
+  if (unconfirmed_drops_.contains(peer)) {
+    deliveries_.mark_lost_records(peer, unconfirmed_drops_.at(peer));
+  }
   if (std::ranges::count(pending.list_peers(), peer) == 0) return;
   first = std::max({first, get_confirmed_cursor(peer), LogSequence{1}});
 
@@ -261,6 +263,15 @@ Task<Result<>> CatchUpService::recover_pending_writes(LogSequence end_sequence) 
   if (missing_count != 0) {
     context_.metrics.dropped_log_records.increment(missing_count);
     mark_all_peers_for_repair("records are missing from the commit log");
+  }
+  // A mark of all peers may stand for any earlier record.
+  if (missing_count != 0 || std::ranges::count(state.peers_with_dropped_writes, kAllPeers) != 0) {
+    state.lost_record_ends.clear();
+  }
+  for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
+    if (!has_dropped_writes(peer)) continue;
+    state.lost_record_ends.try_emplace(peer, end_sequence);
+    deliveries_.mark_lost_records(peer, state.lost_record_ends.at(peer));
   }
   for (const auto& [peer, first] : state.lagging_cursors) {
     if (first >= end_sequence) continue;
@@ -428,7 +439,10 @@ Task<> CatchUpService::enforce_quota() {
   uint64_t quota_bytes = context_.options.max_backlog_bytes;
   // A backlog never takes more than it leaves free, if all cores have one.
   if (const Result<DiskSpace> space = co_await get_disk_space(context_.store.get_directory())) {
-    quota_bytes = std::min(quota_bytes, space->available_bytes / get_core_count());
+    const uint64_t free_bytes_per_core = space->available_bytes / get_core_count();
+    quota_bytes = context_.local_replica.get_recovery_hooks().should_retain_backlog()
+                      ? free_bytes_per_core
+                      : std::min(quota_bytes, free_bytes_per_core);
   }
   // The newest segment cannot be released anyway.
   const uint64_t unreleasable_bytes =
@@ -443,7 +457,7 @@ Task<> CatchUpService::enforce_quota() {
     log_warning("node {} needs a repair: its backlog of {} bytes exceeds the quota of {} bytes",
                 peer, backlog_bytes, quota_bytes);
     deliveries_.get_pending_writes().drop_backlogs(peer);
-    deliveries_.mark_for_repair(peer);
+    deliveries_.mark_lost_records(peer, deliveries_.get_last_submitted_sequence() + 1);
     confirm_cursor(peer, get_cursor(peer));
     unconfirmed_drops_[peer] = get_cursor(peer);
     context_.metrics.dropped_log_records.increment(deliveries_.get_cursor(peer) - cursor);
@@ -461,6 +475,7 @@ CursorState CatchUpService::capture_state() {
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
     (has_dropped_writes(peer) ? state.peers_with_dropped_writes : state.peers_with_copied_ranges)
         .push_back(peer);
+    if (has_dropped_writes(peer)) state.lost_record_ends[peer] = get_lost_records_end(peer);
   }
   return state;
 }

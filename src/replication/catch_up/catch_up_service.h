@@ -57,6 +57,10 @@ class CatchUpService {
   // Whether `peer` may lack writes that no replay will deliver.
   bool needs_repair(NodeId peer) const { return deliveries_.get_repair_marks().contains(peer); }
   bool has_dropped_writes(NodeId peer) const { return deliveries_.has_dropped_writes(peer); }
+  // No log record from the result on was lost, or dropped for the quota, before `peer` had it.
+  LogSequence get_lost_records_end(NodeId peer) const {
+    return deliveries_.get_lost_records_end(peer);
+  }
   // 0 unless needs_repair(peer). It changes whenever further writes are dropped.
   uint64_t count_repair_marks(NodeId peer) const {
     return needs_repair(peer) ? deliveries_.get_repair_marks().at(peer) : 0;

@@ -7,7 +7,7 @@
 namespace widecore::replication {
 namespace {
 
-constexpr RecordFormat kFormat{"WCCURSOR", 2};
+constexpr RecordFormat kFormat{"WCCURSOR", 3};
 
 }  // namespace
 

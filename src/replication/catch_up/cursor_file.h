@@ -28,8 +28,12 @@ struct CursorState {
   // The functions below set this. It is false in the file of a version that did not mark every peer
   // that may lack data.
   bool has_complete_marks = false;
+  // See DeliveryTracker::get_lost_records_end(). Any record may be lost for a peer in
+  // `peers_with_dropped_writes` that has no entry.
+  std::map<NodeId, LogSequence> lost_record_ends;
   WIDECORE_FIELDS(default_cursor, lagging_cursors, peers_with_dropped_writes,
-                  peers_with_copied_ranges, first_intact_sequence, has_complete_marks)
+                  peers_with_copied_ranges, first_intact_sequence, has_complete_marks,
+                  lost_record_ends)
 
   LogSequence get_min_cursor() const;
   bool operator==(const CursorState&) const = default;

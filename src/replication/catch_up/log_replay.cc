@@ -173,6 +173,7 @@ class BacklogSender {
         // A watermark may have arrived during the batch, and let the log release the record.
         if (context_.deliveries.get_cursor(peer_) < reader_.get_next_sequence()) {
           drop_writes(1, "they are missing from the commit log");
+          context_.deliveries.mark_lost_records(peer_, reader_.get_next_sequence());
         }
       } else {
         CO_ASSIGN_OR_RETURN(const size_t added_bytes, add_record(batch, *record, range));

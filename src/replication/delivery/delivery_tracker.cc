@@ -58,13 +58,18 @@ void DeliveryTracker::add_report_recipient(Replica& receiver, StreamId stream_id
 }
 
 void DeliveryTracker::mark_for_repair(NodeId peer, RepairCause cause) {
-  if (!needs_repair(peer)) peers_with_drops_.erase(peer);
+  if (!needs_repair(peer)) lost_record_ends_.erase(peer);
   if (cause == RepairCause::dropped_writes) {
-    peers_with_drops_.insert(peer);
+    lost_record_ends_.try_emplace(peer, 0);
     interrupted_peers_.insert(peer);
   }
   ++repair_marks_[peer];
   refresh_known_cursor(peer);
+}
+
+void DeliveryTracker::mark_lost_records(NodeId peer, LogSequence end) {
+  mark_for_repair(peer);
+  lost_record_ends_[peer] = std::max(lost_record_ends_[peer], end);
 }
 
 LogSequence DeliveryTracker::refresh_known_cursor(NodeId peer) {

@@ -82,12 +82,18 @@ class DeliveryTracker {
 
   // Records that `peer` may lack writes that will not be replayed.
   void mark_for_repair(NodeId peer, RepairCause cause = RepairCause::dropped_writes);
+  // Like mark_for_repair(), for log records below `end` that are gone, rather than refused.
+  void mark_lost_records(NodeId peer, LogSequence end);
+  // The greatest such `end` since the last repair with `peer`, or 0.
+  LogSequence get_lost_records_end(NodeId peer) const {
+    return has_dropped_writes(peer) ? lost_record_ends_.at(peer) : 0;
+  }
   // Call periodically. No watermark may pass a dropped write, or the other holders would forget it
   // too, so after a drop the peer's watermarks resume only in new streams.
   void renew_streams();
   bool needs_repair(NodeId peer) const { return repair_marks_.contains(peer); }
   bool has_dropped_writes(NodeId peer) const {
-    return needs_repair(peer) && peers_with_drops_.contains(peer);
+    return needs_repair(peer) && lost_record_ends_.contains(peer);
   }
   // False if what `peer` answers to a request from `time` may lack a write that it once
   // acknowledged.
@@ -126,7 +132,8 @@ class DeliveryTracker {
   // Lower bounds of the cursors, by node id; 0 for a peer that is unverified or needs a repair.
   std::vector<LogSequence> known_cursors_;
   std::map<NodeId, uint64_t> repair_marks_;
-  std::set<NodeId> peers_with_drops_;   // Valid for the peers in `repair_marks_`.
+  // Has the peers with dropped writes. Valid for those in `repair_marks_`.
+  std::map<NodeId, LogSequence> lost_record_ends_;
   std::set<NodeId> interrupted_peers_;  // Marked since the current streams began.
   std::vector<Replica*> recipients_;    // The replicas that have promised watermarks.
   Timer report_timer_;

@@ -45,6 +45,9 @@ class RecoveryHooks {
   virtual bool can_coordinate_quorum_writes(TableId /*table_id*/, Token /*token*/) const {
     return true;
   }
+  // True while the disk may be from before a purge round. Its rebuild then needs the replay of the
+  // backlog, so only the free disk space limits the backlog's size.
+  virtual bool should_retain_backlog() const { return false; }
 };
 
 // The defaults describe a replica that never purges.

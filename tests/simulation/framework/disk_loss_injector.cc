@@ -7,6 +7,7 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "convergence/recovery/recovery_service.h"
 #include "server/data_directory.h"
 #include "simulation/framework/disk_clone.h"
 #include "simulation/framework/fault_injector.h"
@@ -23,6 +24,9 @@ constexpr Duration kObservationDelay = 2500ms;
 // After a pause of 5 s, or once all of its peers are down, a witness verifies no disk alone.
 constexpr Duration kWitnessAbsenceDuration = 6s;
 constexpr int kLostKeyCount = 8;
+constexpr std::string_view kLostBacklogWaitReason =
+    "this disk predates a purge round, has lost the backlog of later writes, and has rows that no "
+    "intact replica has";
 
 // Most of a log segment is sectors that were never used: zeros and a checksum.
 size_t measure_used_size(std::string_view path, std::string_view contents) {
@@ -339,11 +343,29 @@ Result<> DiskLossInjector::settle_cluster() {
   });
 }
 
+bool DiskLossInjector::wipe_old_disk_without_backlog() {
+  if (!last_loss_time_ || is_clone_running_ || has_corrupted_log_in_concurrent_losses_ ||
+      !faults_.has_had_disk_errors(affected_node_) || !cluster_.is_serving(affected_node_)) {
+    return false;
+  }
+  const std::string wait_reason =
+      cluster_.get_first_core(affected_node_).recovery->get_status().wait_reason;
+  if (!wait_reason.starts_with(kLostBacklogWaitReason)) return false;
+  log_info("the operator wipes node{}: {}", affected_node_, wait_reason);
+  last_loss_time_ = simulation_.get_elapsed_time();
+  get_affected_machine().cut_power();
+  get_affected_machine().get_disk().wipe_contents();
+  mark_copy_before_data_loss();
+  cluster_.start_node(affected_node_);
+  return true;
+}
+
 Result<> DiskLossInjector::wait_until(std::string_view goal,
                                       const std::function<bool()>& is_reached) {
   const Duration deadline = simulation_.get_elapsed_time() + kRecoveryTimeout;
   while (!is_reached()) {
     if (simulation_.get_elapsed_time() > deadline) {
+      if (wipe_old_disk_without_backlog()) return wait_until(goal, is_reached);
       return make_error(ErrorCode::internal, "no {} after {} s", goal, kRecoveryTimeout / 1s);
     }
     simulation_.run_for(kPollInterval);

@@ -25,6 +25,10 @@ class DiskLossInjector {
   // Ends all faults, and waits until all nodes have recovered and caught up. No topology change may
   // run. Errors: internal: that takes too long.
   Result<> settle_cluster();
+  // Call after a timeout. A disk from before a purge round that was also full or damaged may have
+  // lost the backlog of writes at ONE, which it cannot distinguish from purged rows. If its status
+  // reports that, this restarts the node with an empty disk as an operator would, and returns true.
+  bool wipe_old_disk_without_backlog();
 
   // False from a loss of data until its node reports that it has recovered. Corrupt bytes stay on
   // disk, so after corruption this is always false.

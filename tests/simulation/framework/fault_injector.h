@@ -36,13 +36,14 @@ class FaultInjector {
   void keep_node_down(size_t node);
   // From now on, the node may exit with an error status.
   void allow_failure_exit(size_t node) { nodes_with_disk_errors_.insert(node); }
+  bool has_had_disk_errors(size_t node) const { return nodes_with_disk_errors_.contains(node); }
   // Runs the simulation until all requests of `burst` have started.
   void run_burst(const Burst& burst);
   // Also continues topology changes. The expiry of `timeout` is no error, because a transition may
   // need an absent node.
   Result<> write_cold_keys_until(Duration timeout, const std::function<bool()>& is_done);
 
-  const DiskLossInjector& get_disk_losses() const { return disk_losses_; }
+  DiskLossInjector& get_disk_losses() { return disk_losses_; }
   TopologyOperator& get_topology_operator() { return topology_operator_; }
   History& get_history() { return workload_.get_history(); }
   ColdKeyWorkload& get_cold_keys() { return cold_keys_; }

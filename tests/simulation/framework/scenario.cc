@@ -67,6 +67,9 @@ class Scenario {
       RETURN_IF_ERROR(get_verdict());
       if (result) return {};
       if (simulation_.get_elapsed_time() >= deadline) {
+        if (faults_.get_disk_losses().wipe_old_disk_without_backlog()) {
+          return retry_until_success(goal, attempt);
+        }
         return make_error(ErrorCode::internal, "no {} after {} s: {}", goal, kRecoveryTimeout / 1s,
                           result.error().message);
       }

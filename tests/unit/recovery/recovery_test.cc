@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
@@ -607,12 +606,185 @@ TEST_F(OldDiskWithoutCursorsTest, DropsPurgedRowsAfterAnotherRestart) {
   for (const size_t index : {0, 1, 2}) EXPECT_NE(read_from_store(index, "deleted"), row_);
 }
 
-TEST_F(OldDiskWithoutCursorsTest, KnownIssueDiscardsALaterWriteThatNoLogHolds) {
+TEST_F(OldDiskWithoutCursorsTest, KeepsALaterWriteThatNoLogHolds) {
   write_to_store(1, "key", row_);
   restart_without_cursors();
-  ASSERT_FALSE(get_status().is_recovering());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_from_store(1, "key"), row_), "row_");
+  ASSERT_EQ(read_from_store(1, "key"), row_);
+  EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("accept-data-loss"));
+  EXPECT_OK(
+      run_on_node(1, 0, [](CoreServices& node) { return node.recovery->accept_data_loss(); }));
+  simulation_.run_for(10s);
+  for (const size_t index : {0, 1, 2}) EXPECT_EQ(read_from_store(index, "key"), row_);
 }
+
+// Node 1 returns to a copy that was taken during the rebuild of an earlier copy.
+class RepeatedRollbackTest : public OldDiskWithoutCursorsTest {
+ protected:
+  void SetUp() override {
+    OldDiskWithoutCursorsTest::SetUp();
+    write_to_store(1, "deleted later", row_);
+    const auto snapshot = get_disk().take_snapshot();
+    restart_node(2);
+    simulation_.run_for(20s);
+    ASSERT_FALSE(get_status().is_recovering());
+    for (const size_t index : {0, 1, 2}) discard_all_rows(index);
+    ASSERT_OK(synchronize_ring(0));
+    machines_[2]->cut_power();
+    restore_disk(snapshot);
+    restart_node(1);
+  }
+};
+
+TEST_F(RepeatedRollbackTest, DropsRowsOfTheCopyThatNoLogHolds) {
+  restart_without_cursors();
+  EXPECT_FALSE(get_status().is_recovering());
+  for (const size_t index : {0, 1, 2}) EXPECT_NE(read_from_store(index, "deleted later"), row_);
+}
+
+TEST_F(RepeatedRollbackTest, KeepsALaterWriteThatNoLogHolds) {
+  write_to_store(1, "key", row_);
+  restart_without_cursors();
+  EXPECT_EQ(read_from_store(1, "key"), row_);
+  EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("accept-data-loss"));
+}
+
+// Node 1 has a disk from before a purge round, and is cut off while its rebuild waits for node 2.
+// The parameter is whether it restarts before the rebuild.
+class OldDiskBacklogTest : public RecoveryTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    configuration_.max_backlog_size = {0};
+    configuration_.purge_margin_s = 5s;
+    RecoveryTest::SetUp();
+    third_node_id_ = get_node_id(2);
+    // The old disk replays this write, which the fence refuses, so it marks both peers for repair.
+    ASSERT_OK(write_at_quorum(1, "deleted"));
+    old_disk_ = get_disk().take_snapshot();
+    simulation_.run_for(60s);
+    for (const size_t index : {0, 1, 2}) discard_all_rows(index);
+    ASSERT_OK(synchronize_ring(0));
+    machines_[2]->cut_power();
+    restore_disk(old_disk_);
+    restart_node(1);
+    simulation_.run_for(5s);
+    simulation_.isolate_machine(*machines_[1]);
+    simulation_.run_for(10s);
+    ASSERT_OK(write_at_level(1, "key", ConsistencyLevel::one));
+  }
+  void exceed_backlog_quota() {
+    const std::string key(60'000, 'k');
+    for (int count = 0; count < 200; ++count) {
+      ASSERT_OK(write_at_level(1, key, ConsistencyLevel::one));
+    }
+    ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->flush_memtables(); }));
+    simulation_.run_for(20s);
+  }
+  bool has_lost_records(NodeId peer) {
+    return run_on_node(1, 0, [&](CoreServices& node) {
+      return node.coordinator->get_catch_up().get_lost_records_end(peer) != 0;
+    });
+  }
+  // Leaves less free space than the backlog takes, until it is dropped.
+  void exceed_free_space() {
+    exceed_backlog_quota();
+    uint64_t& capacity_bytes = get_disk().get_options().capacity_bytes;
+    const uint64_t original_capacity_bytes =
+        std::exchange(capacity_bytes, get_disk().get_used_bytes() + 1_MiB);
+    simulation_.run_for(5s);
+    capacity_bytes = original_capacity_bytes;
+    ASSERT_TRUE(has_lost_records(third_node_id_));
+  }
+  void resume_rebuild() {
+    simulation_.heal_network();
+    simulation_.run_for(10s);
+    if (GetParam()) {
+      machines_[1]->cut_power();
+      restart_node(1);
+    }
+    restart_node(2);
+    simulation_.run_for(10s);
+  }
+  void expect_complete_rebuild() {
+    EXPECT_FALSE(get_status().is_recovering());
+    for (const size_t index : {0, 1}) {
+      EXPECT_EQ(read_from_store(index, "key"), row_);
+      EXPECT_NE(read_from_store(index, "deleted"), row_);
+    }
+  }
+
+  NodeId third_node_id_ = 0;
+  SimulatedDisk::Snapshot old_disk_;
+};
+
+TEST_P(OldDiskBacklogTest, ReplaysABacklogThatExceedsTheQuota) {
+  exceed_backlog_quota();
+  resume_rebuild();
+  expect_complete_rebuild();
+}
+
+TEST_P(OldDiskBacklogTest, ReplaysABacklogThatExceedsTheQuotaBeforeTheVerification) {
+  // The log limits a write's time to the confirmed time plus this, which must pass the fence.
+  configuration_.purge_margin_s = 300s;
+  restore_disk(old_disk_);
+  restart_node(1);
+  ASSERT_OK(write_at_level(1, "key", ConsistencyLevel::one));
+  exceed_backlog_quota();
+  ASSERT_FALSE(get_status().is_verified);
+  resume_rebuild();
+  expect_complete_rebuild();
+}
+
+TEST_P(OldDiskBacklogTest, KeepsAWriteAfterASkippedVerification) {
+  restore_disk(old_disk_);
+  restart_node(1);
+  const auto check_clock = [](CoreServices& node) { return node.purge_gate->check_local_clock(); };
+  ASSERT_FALSE(run_on_node(1, 0, check_clock));
+  ASSERT_OK(
+      run_on_node(1, 0, [](CoreServices& node) { return node.recovery->accept_data_loss(); }));
+  ASSERT_OK(run_on_node(1, 0, check_clock));
+  ASSERT_OK(write_at_level(1, "key", ConsistencyLevel::one));
+  simulation_.run_for(20s);
+  resume_rebuild();
+  EXPECT_EQ(read_from_store(1, "key"), row_);
+  // The process that has accepted the loss serves its rows, so deleted ones may return.
+  if (!GetParam()) return;
+  for (const size_t index : {0, 2}) EXPECT_NE(read_from_store(index, "deleted"), row_);
+}
+
+TEST_P(OldDiskBacklogTest, KeepsAWriteAtOneWhoseBacklogWasDropped) {
+  exceed_free_space();
+  resume_rebuild();
+  EXPECT_EQ(read_from_store(1, "key"), row_);
+  EXPECT_THAT(get_status().wait_reason,
+              testing::ContainsRegex("lost the backlog of later writes.*accept-data-loss"));
+  // A merge would spread this purged row.
+  EXPECT_EQ(read_from_store(1, "deleted"), row_);
+  EXPECT_FALSE(can_serve_key("deleted"));
+  for (const size_t index : {0, 2}) EXPECT_NE(read_from_store(index, "deleted"), row_);
+}
+
+TEST_P(OldDiskBacklogTest, ProceedsIfTheBacklogIsIntact) {
+  resume_rebuild();
+  expect_complete_rebuild();
+}
+
+TEST_P(OldDiskBacklogTest, ProceedsIfOnlyTheBacklogOfOneReplicaWasDropped) {
+  simulation_.heal_network();
+  simulation_.run_for(10s);
+  exceed_free_space();
+  resume_rebuild();
+  expect_complete_rebuild();
+}
+
+TEST_P(OldDiskBacklogTest, EnforcesTheQuotaAfterTheRebuild) {
+  resume_rebuild();
+  ASSERT_FALSE(has_lost_records(third_node_id_));
+  machines_[2]->cut_power();
+  exceed_backlog_quota();
+  EXPECT_TRUE(has_lost_records(third_node_id_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, OldDiskBacklogTest, testing::Bool());
 
 // The parameter is the number of replicas in the first of two datacenters, out of four.
 class DatacenterRecoveryTest : public RecoveryTest, public testing::WithParamInterface<uint32_t> {
