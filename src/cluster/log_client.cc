@@ -335,12 +335,12 @@ Task<> LogClient::try_raise_feature_level() {
                                          get_monotonic_time() + options_.metadata_timeout));
 }
 
-// Vectors and the type history are new in the same version. A history shows that the nodes which
-// are now down have been upgraded.
+// Vectors and the type history are new in the same version. A history shows that all nodes
+// have been upgraded.
 Task<Result<>> LogClient::check_vector_support() {
   CO_RETURN_IF_ERROR(
       co_await apply_committed_entries(get_monotonic_time() + options_.metadata_timeout));
-  const bool has_history = replica_.get_state().schema->type_history != nullptr;
+  if (replica_.get_state().schema->type_history != nullptr) co_return Result<>();
   const auto check_support = [&](rpc::Endpoint endpoint) -> Task<Result<>> {
     if (co_await transport_.call(endpoint, TypeHistorySupportRequest(),
                                  RaftDriver::kRequestTimeout))
@@ -352,9 +352,7 @@ Task<Result<>> LogClient::check_vector_support() {
   };
   std::vector<Task<Result<>>> checks;
   for (const NodeInfo& node : replica_.get_topology().nodes) {
-    if (node.is_participant() && (!has_history || failure_detector_.is_node_up(node.id))) {
-      checks.push_back(check_support(node.get_endpoint()));
-    }
+    if (node.is_participant()) checks.push_back(check_support(node.get_endpoint()));
   }
   co_return co_await when_all_succeed(std::move(checks));
 }

@@ -78,6 +78,14 @@ TEST_F(SchemaChangeTest, OnlyAReplicationChangeThatMovesDataStartsATransition) {
   EXPECT_THAT(result.error().message, HasSubstr("during a topology change"));
 }
 
+TEST_F(SchemaChangeTest, AcceptsAVectorTypeBeforeACrashIsDetected) {
+  ASSERT_NE(cluster.nodes[0].get_metadata().get_schema().type_history, nullptr);
+  CreateTable table = make_table("features", "items");
+  table.columns.push_back({"embedding", make_vector_type(CqlType{TypeKind::bigint}, 2)});
+  cluster.nodes[6].machine->kill_process();
+  EXPECT_OK(cluster.change_schema(cluster.nodes[0], table));
+}
+
 TEST_F(SchemaChangeTest, RestartsAloneFromPersistedMetadata) {
   for (TestNode& node : cluster.nodes) node.machine->cut_power();
   for (TestNode& node : cluster.nodes) {
