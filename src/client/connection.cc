@@ -161,6 +161,7 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
 Task<> Connection::receive_responses(std::shared_ptr<Connection> connection) {
   Socket& socket = connection->socket_;
   Result<> status;
+  std::optional<protocol::FrameHeader> oversized_header;
   size_t needed_size = protocol::kFrameHeaderSize;
   while (status && co_await socket.wait_for_input(needed_size)) {
     connection->last_progress_time_ = get_cached_time();
@@ -170,6 +171,7 @@ Task<> Connection::receive_responses(std::shared_ptr<Connection> connection) {
       if (header.version != protocol::kResponseVersion || header.body_size > kMaxResponseSize) {
         status = make_error(ErrorCode::protocol_error, "invalid frame: version={}, body_size={}",
                             header.version, header.body_size);
+        if (header.version == protocol::kResponseVersion) oversized_header = header;
       }
       needed_size += header.body_size;
       if (!status || input.size() < needed_size) break;
@@ -185,6 +187,16 @@ Task<> Connection::receive_responses(std::shared_ptr<Connection> connection) {
                                   status ? socket.get_error().message : status.error().message);
   socket.close();
   connection->score_->record_disconnection(get_cached_time());
+  // A retry would get the same response, so its request must not fail with connection_failed.
+  if (oversized_header &&
+      static_cast<size_t>(oversized_header->stream) < connection->streams_.size()) {
+    Stream& stream = connection->streams_[static_cast<size_t>(oversized_header->stream)];
+    if (PendingRequest* request = std::exchange(stream.request, nullptr)) {
+      request->complete(make_error(ErrorCode::protocol_error,
+                                   "a response of {} bytes exceeds the limit of {}",
+                                   oversized_header->body_size, kMaxResponseSize));
+    }
+  }
   for (Stream& stream : connection->streams_) {
     if (stream.latency != nullptr) stream.latency->record_failure(get_cached_time());
     if (PendingRequest* request = std::exchange(stream, {}).request) request->complete(failure);

@@ -10,7 +10,10 @@ from harness.frames import CQL_PORT, HEADER, Frame, Opcode
 
 
 def relay_frames(
-    sender: socket.socket, receiver: socket.socket, replacements: Mapping[bytes, bytes]
+    sender: socket.socket,
+    receiver: socket.socket,
+    replacements: Mapping[bytes, bytes],
+    oversized_marker: bytes | None = None,
 ) -> None:
     with suppress(OSError), sender.makefile("rb") as reader:
         receiver.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -20,6 +23,9 @@ def relay_frames(
             # A client would bypass the proxy through an advertised shard-aware port.
             if opcode == Opcode.SUPPORTED:
                 body = bytes(2)
+            if oversized_marker is not None and oversized_marker in body:
+                receiver.sendall(HEADER.pack(version, flags, stream, opcode, 300_000_000))
+                break
             for old, new in replacements.items():
                 body = body.replace(old, new)
             receiver.sendall(Frame(opcode, body, stream, flags, version).encode())
@@ -28,13 +34,18 @@ def relay_frames(
 
 
 @contextmanager
-def run_rewriting_proxy(address: str, replacements: Mapping[bytes, bytes]) -> Iterator[int]:
-    """Yields a port of `address`. `replacements` apply to the frame bodies of both directions."""
+def run_rewriting_proxy(
+    address: str, replacements: Mapping[bytes, bytes], oversized_marker: bytes | None = None
+) -> Iterator[int]:
+    """Yields a port of `address`. `replacements` apply to the frame bodies of both directions.
+
+    A response that contains `oversized_marker` is replaced by the header of a 300 MB frame.
+    """
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self) -> None:
             with socket.create_connection((address, CQL_PORT)) as node:
-                arguments = (node, self.request, replacements)
+                arguments = (node, self.request, replacements, oversized_marker)
                 thread = threading.Thread(target=relay_frames, args=arguments)
                 thread.start()
                 relay_frames(self.request, node, replacements)

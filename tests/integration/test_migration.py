@@ -389,6 +389,17 @@ def test_collection_timestamp_is_advised_only_if_it_helps(
     assert ("use --collection-timestamp" in result.stderr) == expects_advice
 
 
+def test_oversized_page_is_not_retried_and_names_page_size(
+    session: Session, tmp_path: Path
+) -> None:
+    create_tables(session, "v text")
+    session.execute("INSERT INTO old (p, v) VALUES (1, 'large value')")
+    with run_rewriting_proxy(session.cluster.contact_points[0], {}, b"large value") as port:
+        result = run_migrate(session, "copy", tmp_path, f"--source-port={port}", "--scans=1")
+    assert result.returncode == 1 and "300000000 bytes exceeds the limit" in result.stderr
+    assert "lower --page-size" in result.stderr and "Retrying" not in result.stderr
+
+
 @expect_failure("each column needs three of the 4,096 selectors of a query")
 def test_copies_a_table_of_1400_columns(session: Session, tmp_path: Path) -> None:
     create_tables(session, ", ".join(f"c{index} int" for index in range(1400)))

@@ -194,10 +194,12 @@ Task<Result<std::vector<Row>>> TableReader::read_page(ScanCursor& cursor) {
   const client::IntegerValue last_bound(cursor.last_token);
   const Value bounds[] = {first_bound, last_bound};
   const MonotonicTime read_time = get_monotonic_time();
-  CO_ASSIGN_OR_RETURN(
-      const ResultSet result,
-      co_await execute_query(
-          scan_, bounds, {.page_size = options_.page_size, .paging_state = cursor.paging_state}));
+  Result<ResultSet> page = co_await execute_query(
+      scan_, bounds, {.page_size = options_.page_size, .paging_state = cursor.paging_state});
+  if (!page && page.error().code == ErrorCode::protocol_error) {
+    page.error().message += "; if the page is too large, lower --page-size";
+  }
+  CO_ASSIGN_OR_RETURN(const ResultSet result, std::move(page));
   std::vector<std::string> partition_key = cursor.partition_key;
   CO_ASSIGN_OR_RETURN(std::vector<Row> rows, decode_rows(result, read_time, partition_key));
   cursor.partition_key = std::move(partition_key);
