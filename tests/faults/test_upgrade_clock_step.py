@@ -60,6 +60,24 @@ def test_new_node_confirms_no_step_while_old_peers_refuse_probes(
 
 
 @pytest.mark.usefixtures("private_namespaces")
+def test_member_that_was_down_during_the_upgrade_confirms_no_step(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+    # Without a repair, no purge fence supplies the confirmed time.
+    options = ClusterOptions(3, 1, "128M", settings={"purge_margin_s": 2, "repair_interval_s": 0})
+    with run_release_cluster("0.1.0", tmp_path / "cluster", options) as cluster:
+        *upgraded_nodes, returning_node = cluster.nodes
+        returning_node.kill_process()
+        for node in upgraded_nodes:
+            upgrade_node(cluster, node)
+            wait_for_clock_measurement(node)
+        set_clock_offset(tmp_path / "clock_offset", STEP_SECONDS, monkeypatch)
+        cluster.start_node(returning_node)
+        assert measure_unconfirmed_seconds(returning_node) > STEP_SECONDS / 2
+
+
+@pytest.mark.usefixtures("private_namespaces")
 @pytest.mark.parametrize("upgraded_index", [0, 3])
 def test_upgrade_spreads_no_step_that_an_old_node_trusted_at_its_join(
     upgraded_index: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

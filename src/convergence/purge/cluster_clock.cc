@@ -306,7 +306,8 @@ Task<bool> ClusterClock::measure_peers() {
 }
 
 // An earlier release trusts any clock at its start. So its time counts only as far as every peer
-// confirms it, and only once: the monotonic clock measures the time from then on.
+// confirms it, and only once: the monotonic clock measures the time from then on. A node without
+// any confirmed time takes the lowest one of the peers that answer.
 void ClusterClock::adopt_confirmed_time(const std::vector<Result<PeerOffsets>>& outcomes) {
   std::optional<Duration> confirmed_offset;
   std::optional<Duration> min_offset;
@@ -323,13 +324,17 @@ void ClusterClock::adopt_confirmed_time(const std::vector<Result<PeerOffsets>>& 
     // A slow local clock limits the adoption until its correction.
     has_adopted_common_time_ = min_offset <= measure_wall_offset() + margin_;
   }
+  // A peer may miss one comparison. A longer wait would leave the upgraded nodes without a time to
+  // offer, so that a returning member would trust its wall clock.
+  const bool is_repeated_comparison = provisional_offset_.has_value();
   if (min_offset && !has_confirmed_time_) {
+    provisional_offset_ = std::min(provisional_offset_.value_or(Duration::max()), *min_offset);
     const Duration time =
-        get_monotonic_time().time_since_epoch() + confirmed_offset.value_or(*min_offset);
+        get_monotonic_time().time_since_epoch() + confirmed_offset.value_or(*provisional_offset_);
     confirmed_clock_.restore_state({time, time});
   }
   // The wall clock is trusted if no peer has a confirmed time.
-  if (confirmed_offset || are_all_read) has_confirmed_time_ = true;
+  if (confirmed_offset || are_all_read || is_repeated_comparison) has_confirmed_time_ = true;
   if (confirmed_offset) {
     confirmed_clock_.raise_offset(std::min(*confirmed_offset, measure_wall_offset()));
   }

@@ -91,6 +91,8 @@ class ClusterClock {
   // False on a node without an earlier run, until a peer has supplied the confirmed time or all
   // have answered without one. Meanwhile `confirmed_clock_` is neither saved nor offered to peers.
   bool has_confirmed_time_ = false;
+  // The lowest confirmed time that a peer has reported while `has_confirmed_time_` was false.
+  std::optional<Duration> provisional_offset_;
   // This process has adopted the lowest confirmed time of all peers, and now ignores legacy ones.
   bool has_adopted_common_time_ = false;
   bool needs_peer_clock_ = true;
