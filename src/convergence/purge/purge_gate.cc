@@ -101,8 +101,7 @@ Result<> PurgeGate::check_local_clock() const {
 
 Task<bool> PurgeGate::verify_wall_offset(Duration wall_offset) const {
   if (wait_for_step_comparison_) co_await wait_for_step_comparison_();
-  co_return !needs_peer_clock() && clock_estimate_.majority &&
-      clock_estimate_.is_current_offset(wall_offset) &&
+  co_return !needs_peer_clock() && clock_estimate_.is_current_offset(wall_offset) &&
       clock_estimate_.is_current_offset(measure_wall_offset());
 }
 

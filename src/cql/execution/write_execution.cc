@@ -18,6 +18,17 @@ namespace {
 // Earlier releases merge lists without regard to assignment markers, so replicas would differ.
 constexpr uint16_t kAssignmentMarkerFeatureLevel = 2;
 
+// Returns the wall clock's offset at the assignment of `timestamp`, if the clock has stepped since.
+std::optional<Duration> find_outdated_wall_offset(Timestamp timestamp, ArrivalInterval arrival) {
+  // Without a step, an assigned timestamp is at most this far from the arrival time.
+  constexpr Duration kMaxError = WriteTimeEstimator::kTolerance + WriteClock::kMaxLead;
+  const Duration offset =
+      timestamp * 1us - std::min(arrival.latest, get_monotonic_time()).time_since_epoch();
+  if (std::chrono::abs(offset - measure_wall_offset()) <= kMaxError) [[likely]]
+    return std::nullopt;
+  return offset;
+}
+
 // Evaluates the statements of one request into mutations, and then applies them.
 class WriteSet {
  public:
@@ -26,6 +37,7 @@ class WriteSet {
            Response& response)
       : services_(services),
         time_(services.write_times.estimate_time(arrival, default_timestamp, client)),
+        outdated_wall_offset_(find_outdated_wall_offset(time_.assigned_timestamp, arrival)),
         context_{arena_, time_.latest, &services.uuid_generator},
         consistency_(consistency),
         start_time_(get_cached_time()),
@@ -61,7 +73,7 @@ class WriteSet {
     return !plan.needs_current_lists && bound_values_.get_legacy_values().empty();
   }
   // If false, only add_statement() can succeed.
-  bool has_verified_time() const { return clock_status_.has_value(); }
+  bool has_verified_time() const { return clock_status_ && !outdated_wall_offset_; }
   // Requires is_blind(plan).
   Result<> add_blind_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
   Task<Result<>> add_statement(const ModificationPlan& plan, const ReplicaMap& replica_map);
@@ -119,6 +131,7 @@ class WriteSet {
   Result<> clock_status_ = services_.coordinator.get_purge_hooks().check_local_clock();
   // Of the clock that gave `time_`, which may step again while the write waits.
   const Duration refused_wall_offset_ = clock_status_ ? Duration() : measure_wall_offset();
+  std::optional<Duration> outdated_wall_offset_;  // Of `time_.assigned_timestamp`, until verified.
   EvaluationContext context_;
   BoundValues bound_values_;
   ConsistencyLevel consistency_;
@@ -200,7 +213,17 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
     co_return Result<>();
   if (!has_verified_time()) [[unlikely]] {
     const replication::PurgeHooks& hooks = services_.coordinator.get_purge_hooks();
-    if (co_await hooks.verify_wall_offset(refused_wall_offset_)) clock_status_ = {};
+    if (const auto offset = std::exchange(outdated_wall_offset_, std::nullopt)) {
+      if (!co_await hooks.verify_wall_offset(*offset)) {
+        co_return make_error(ErrorCode::not_ready,
+                             "the purge fence refuses the write: this node's clock has stepped "
+                             "since its arrival, from or to a time that is not within "
+                             "purge_margin_s of a majority of the nodes");
+      }
+    }
+    if (!clock_status_) {
+      if (co_await hooks.verify_wall_offset(refused_wall_offset_)) clock_status_ = {};
+    }
   }
   if (is_blind(plan)) co_return add_blind_statement(plan, replica_map);
   BoundModification modification = make_modification(plan);

@@ -94,6 +94,31 @@ TEST_F(WrongClockTest, WriteRightAfterAStepIsStoredNowhere) {
   }
 }
 
+TEST_F(WrongClockTest, CorrectionValidatesNoTimestampOfTheWrongClock) {
+  for (const Duration clock_error : std::initializer_list<Duration>{-1h, 1h, 0s}) {
+    cql::Session session{.keyspace = "ks"};
+    set_clock_error(1, clock_error);
+    simulation.run_for(3s);
+    const cql::ArrivalInterval arrival = run_on_node(1, [&](CoreServices& services) {
+      cql::ArrivalInterval interval{get_monotonic_time(), get_monotonic_time()};
+      services.query_processor->assign_timestamp(session, interval);
+      return interval;
+    });
+    set_clock_error(1, 0s);
+    cql::Response response;
+    const protocol::QueryRequest request{kInsert, {.consistency = ConsistencyLevel::all}};
+    const Result<> outcome = run_on_node(1, [&](CoreServices& services) {
+      return services.query_processor->execute_request(session, request, response, arrival);
+    });
+    if (clock_error == 0s) {
+      EXPECT_OK(outcome);
+    } else {
+      EXPECT_EQ(get_error_code(outcome), ErrorCode::not_ready);
+      EXPECT_THAT(select_values("a"), IsEmpty());
+    }
+  }
+}
+
 // Correct clocks step like this when suspended virtual machines resume.
 TEST_F(WrongClockTest, StepOfAllClocksFailsNoWrite) {
   const std::string batch = fmt::format(
