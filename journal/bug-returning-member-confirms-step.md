@@ -6,7 +6,7 @@
 
 **Cause.** A regression of [waiting for all peers](bug-upgrade-from-first-release-confirms-clock-step.md). The upgraded nodes saved and offered no confirmed time throughout the outage. The returning member found that no peer had one, and trusted its wall clock.
 
-**Fix.** A node without any confirmed time takes the lowest one that its peers report in two consecutive comparisons, even if some do not answer. A node with a purge fence or a `clock_state` still waits for all.
+**Fix.** A node without any confirmed time takes the lowest one that its peers report in two consecutive comparisons, even if some do not answer, and saves it at once. A node with a purge fence or a `clock_state` still waits for all.
 
 **Rejected.** Undoing the earlier fix: one old node that had trusted a step would spread it again.
 

@@ -252,7 +252,8 @@ Task<> ClusterClock::run_measurement_loop() {
     // A slow disk must not delay a measurement.
     if (!is_saving_) spawn(save_state());
     const MonotonicTime end_time = get_monotonic_time() + interval;
-    for (bool is_due = false; !is_due;) {
+    const bool had_confirmed_time = has_confirmed_time_;  // The first one is saved at once.
+    for (bool is_due = false; !is_due && has_confirmed_time_ == had_confirmed_time;) {
       co_await step_detected_.wait_for(kStepCheckInterval);
       is_due = get_monotonic_time() >= end_time;
       if (is_due || !are_all_measured || needs_peer_clock_ || !has_confirmed_time_ ||
