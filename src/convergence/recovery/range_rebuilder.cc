@@ -108,6 +108,7 @@ Task<> RangeRebuilder::run_rebuild_loop() {
 
 Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   const Semaphore::Permit permit = co_await round_mutex_.acquire();
+  const bool had_planned_all_losses = std::exchange(has_planned_all_losses_, false);
   CO_RETURN_IF_ERROR(co_await import_storage_losses());
   if (context_.state.losses.empty()) co_return 0;
   round_gain_count_ = context_.state.gain_count;
@@ -128,6 +129,9 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   std::erase_if(jobs, [&](const Job& job) {
     return !std::ranges::all_of(job.sources, [&](NodeId id) { return sources.contains(id); });
   });
+  // The discards can take minutes. Only a wait reason from them or from a later step still applies.
+  has_planned_all_losses_ = jobs.size() == context_.state.losses.size();
+  if (has_planned_all_losses_ && !had_planned_all_losses) wait_reason_.clear();
   CO_RETURN_IF_ERROR(co_await discard_damaged_data(jobs, accepts_data_loss));
   co_await record_permanent_losses(jobs);
   if (jobs.size() == context_.state.losses.size()) wait_reason_.clear();

@@ -69,7 +69,8 @@ class RangeRebuilder {
   RecoveryContext& context_;
   DiskVerifier& verifier_;
   Semaphore round_mutex_{1};
-  uint64_t round_gain_count_ = 0;  // RecoveryState::gain_count when the round began.
+  uint64_t round_gain_count_ = 0;        // RecoveryState::gain_count when the round began.
+  bool has_planned_all_losses_ = false;  // The last round had a job for each loss.
   // The unfinished jobs that record_permanent_losses() has recorded.
   std::set<JobKey> recorded_jobs_;
   MonotonicTime next_publication_time_;
