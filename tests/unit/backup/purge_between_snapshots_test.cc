@@ -363,6 +363,23 @@ TEST_F(PurgeBetweenSnapshotsTest, KnownIssueSnapshotBeforeTheFirstPurgeRoundIsRe
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may have purged deletions");
 }
 
+// A known issue with the same cause.
+TEST_F(PurgeBetweenSnapshotsTest, KnownIssueSnapshotsAroundTheFirstPurgeRoundAreIncomplete) {
+  execute_queries(
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
+  cluster_.get_machine(2).cut_power();
+  simulation_.run_for(5s);
+  for (const size_t index : {0, 1}) take_snapshot(index);
+  start_node(2);
+  simulation_.run_for(20s);
+  take_snapshot(2);
+  execute_queries({"TRUNCATE ks.t"});
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  ASSERT_THAT(select_rows(kSelectAll), ElementsAre(R"({"k": 1, "v": 1})"));
+  const std::string error = get_command_error(0, "check-restore");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may lack deletions");
+}
+
 // A known issue: a purged tombstone leaves no trace.
 TEST_F(PurgeBetweenSnapshotsTest, SnapshotsThatStartFarApartAreStillIncompleteWithoutDeletions) {
   execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 0",

@@ -150,7 +150,7 @@ TEST_F(ResumptionTest, DiscardDoesNotReportTheWaitReasonOfAnEarlierRound) {
 }
 
 // Known issue: the spans are discarded one at a time. Without writes, the recovery takes 9 s.
-TEST_F(ResumptionTest, WritesDoNotMultiplyTheRecoveryTime) {
+TEST_F(ResumptionTest, KnownIssueWritesSlowTheRecovery) {
   ASSERT_NO_FATAL_FAILURE(decommission_during_suspension());
   ASSERT_NO_FATAL_FAILURE(resume_with_slow_disk());
   const Duration recovery_time = measure_recovery_under_writes().total;
