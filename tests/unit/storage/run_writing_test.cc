@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "storage/retired_store.h"
 #include "support/foreground_reads.h"
 #include "unit/storage/store_test_support.h"
@@ -30,6 +32,51 @@ TEST_F(RunWritingTest, RetiredRecordAboveTheSegmentSizeBecomesAnSSTable) {
   });
   ASSERT_OK(reopen_store());
   EXPECT_EQ(count_rows(make_key("key")), 2);
+}
+
+// Imports three tables from /data into /new.
+class InterruptedImportTest : public StoreFixture {
+ protected:
+  static constexpr int kKeyCount = 1500;
+  static constexpr size_t kValueBytes = 8_KiB;
+  static constexpr uint64_t kDataBytes = kKeyCount * kValueBytes;
+
+  void SetUp() override {
+    ASSERT_OK(reopen_store());
+    for (int index = 0; index < kKeyCount; ++index) {
+      std::string value(kValueBytes, 0);
+      for (char& byte : value) byte = static_cast<char>(simulation_.get_random()());
+      ASSERT_OK(write_partition(
+          make_key(std::to_string(index), 1 + index % 3),
+          encode_changes(
+              {{.position = make_row_position(0, 0), .liveness = {1}, .value = value}})));
+    }
+    ASSERT_OK(run_task([&] { return store_->compact_sstables(); }));
+    options_.directory = "/new";
+    ASSERT_OK(reopen_store());
+  }
+
+  void interrupt_import(uint64_t copied_bytes) {
+    const uint64_t used_bytes = disk_.get_used_bytes() + copied_bytes;
+    machine_.spawn_task(
+        [&]() -> Task<> { EXPECT_OK(co_await import_retired_store("/data", *store_)); });
+    ASSERT_TRUE(simulation_.run_until([&] { return disk_.get_used_bytes() > used_bytes; }, 1min));
+    ASSERT_OK(reopen_store());
+  }
+  Result<std::vector<LostSpan>> finish_import() {
+    return run_task([&] { return import_retired_store("/data", *store_); });
+  }
+
+  SimulatedDisk& disk_ = machine_.get_disk();
+};
+
+TEST_F(InterruptedImportTest, KnownIssueNeedsSpaceForASecondCopy) {
+  disk_.get_options().capacity_bytes = disk_.get_used_bytes() + kDataBytes * 5 / 4;
+  for (int count = 0; count < 2; ++count)
+    ASSERT_NO_FATAL_FAILURE(interrupt_import(kDataBytes * 2 / 5));
+  const auto result = finish_import();
+  const bool is_disk_full = !result && result.error().code == ErrorCode::disk_full;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_disk_full), "is_disk_full");
 }
 
 TEST_F(RunWritingTest, FlushWritesTheFilesOfManyTablesConcurrently) {
