@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "runtime/metrics.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cluster {
 namespace {
@@ -64,7 +65,7 @@ void MetadataReplica::apply_entries(std::span<const raft::LogEntry> entries) {
   for (const raft::LogEntry& entry : entries) {
     if (entry.index != state_.epoch + 1) continue;
     const MetadataVersion old_version{state_.schema, state_.topology};
-    if (const Result<> result = state_.apply_entry(entry); !result) {
+    if (const Result<> result = state_.apply_entry(entry, get_wall_microseconds()); !result) {
       log_error("cannot apply entry {} of the metadata log, which may need a newer version: {}",
                 entry.index, result.error().message);
       return;

@@ -10,6 +10,16 @@ namespace {
 
 constexpr uint16_t kHistoryFeatureLevel = 2;
 constexpr uint16_t kOutcomeTargetFeatureLevel = 3;
+// Below this level, a proposer may omit the timestamp that its client has sent.
+constexpr uint16_t kClientTimestampFeatureLevel = 4;
+
+Creation make_creation(const MetadataState& state, const SchemaCommand& command,
+                       std::optional<int64_t> apply_time) {
+  if (command.client_timestamp || state.schema->feature_level >= kClientTimestampFeatureLevel) {
+    return {state.epoch, command.client_timestamp};
+  }
+  return {state.epoch, apply_time, /*is_estimate=*/apply_time.has_value()};
+}
 
 Result<MetadataVersion> evaluate_command(const MetadataState& state,
                                          const ChangeCommand<TopologyChange>& command,
@@ -36,13 +46,14 @@ Result<MetadataVersion> evaluate_command(const MetadataState& state, const Schem
 }
 
 template <typename Change>
-void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
+void apply_command(MetadataState& state, const ChangeCommand<Change>& command,
+                   std::optional<int64_t> apply_time) {
   if (command.base_epoch < state.evicted_epoch || state.find_outcome(command.request_id)) return;
   ChangeOutcome outcome{command.request_id, state.epoch};
   if (Result<MetadataVersion> version = evaluate_command(state, command, outcome)) {
     if constexpr (std::is_same_v<Change, SchemaChange>) {
       state.creations.record_change(*state.schema, command.change,
-                                    {state.epoch, command.client_timestamp});
+                                    make_creation(state, command, apply_time));
     }
     state.schema = std::move(version->schema);
     state.topology = std::move(version->topology);
@@ -57,7 +68,8 @@ void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
   }
 }
 
-void apply_command(MetadataState& state, const AdmissionCommand& command) {
+void apply_command(MetadataState& state, const AdmissionCommand& command,
+                   std::optional<int64_t> /*apply_time*/) {
   if (command.type_history_change_count == state.schema->change_count) {
     auto schema = std::make_shared<Schema>(*state.schema);
     schema->type_history = std::make_shared<TypeHistory>();
@@ -79,7 +91,8 @@ void apply_command(MetadataState& state, const AdmissionCommand& command) {
   if (version) state.topology = version->topology;
 }
 
-void apply_command(MetadataState& state, const IncarnationCommand& command) {
+void apply_command(MetadataState& state, const IncarnationCommand& command,
+                   std::optional<int64_t> /*apply_time*/) {
   const NodeInfo* node = state.topology->find_node_by_incarnation(command.old_incarnation);
   if (node == nullptr || node->id != command.node) return;
   auto topology = std::make_shared<Topology>(*state.topology);
@@ -102,7 +115,8 @@ bool ChangeOutcome::is_discarded_by(const SchemaChange& change) const {
          (discarded.name.empty() || discarded.name == target->name);
 }
 
-Result<> MetadataState::apply_entry(const raft::LogEntry& entry) {
+Result<> MetadataState::apply_entry(const raft::LogEntry& entry,
+                                    std::optional<int64_t> apply_time) {
   WIDECORE_ASSERT(entry.index == epoch + 1, "entry.index={} epoch={}", entry.index, epoch);
   std::optional<Command> command;
   if (!entry.command.empty()) {
@@ -117,7 +131,9 @@ Result<> MetadataState::apply_entry(const raft::LogEntry& entry) {
   }
   leader_nonce = nonce;
   if (entry.configuration) voters = entry.configuration->voters;
-  if (command) std::visit([&](const auto& body) { apply_command(*this, body); }, *command);
+  if (command) {
+    std::visit([&](const auto& body) { apply_command(*this, body, apply_time); }, *command);
+  }
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/quorum_recovery.h"
 
 #include "base/logging.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cluster {
 namespace {
@@ -103,7 +104,7 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
       RETURN_IF_ERROR(overwritten.apply_entry({entry.index, entry.term}));
       recovery.prefix_hashes.push_back(overwritten.history.segments.back().hash);
     }
-    RETURN_IF_ERROR(state.apply_entry(entry));
+    RETURN_IF_ERROR(state.apply_entry(entry, get_wall_microseconds()));
   }
   old_ids.insert(state.voters.begin(), state.voters.end());
 

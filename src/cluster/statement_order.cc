@@ -22,13 +22,16 @@ bool is_plausible_delay(int64_t earlier, int64_t later, uint64_t min_delay = 0) 
 }
 
 // A statement without a timestamp, or from a slow clock, must not hide an earlier repetition.
+std::optional<int64_t> merge_timestamps(std::optional<int64_t> previous,
+                                        std::optional<int64_t> next) {
+  return previous && (!next || is_plausible_delay(*next, *previous)) ? previous : next;
+}
+
 void record_truncation(Creation& contents, Creation truncation) {
-  const std::optional<int64_t> previous = contents.client_timestamp;
-  contents = truncation;
-  if (previous && (!truncation.client_timestamp ||
-                   is_plausible_delay(*truncation.client_timestamp, *previous))) {
-    contents.client_timestamp = previous;
-  }
+  contents = {
+      truncation.epoch, merge_timestamps(contents.client_timestamp, truncation.client_timestamp),
+      contents.is_estimate || truncation.is_estimate,
+      merge_timestamps(contents.get_recorded_timestamp(), truncation.get_recorded_timestamp())};
 }
 
 // For an object that an unknown entry may have created or emptied. The epoch stays a lower bound,
@@ -138,10 +141,16 @@ bool CreationIndex::is_superseded(const SchemaChange& change, int64_t client_tim
     return false;
   }
   const auto has_later_timestamp = [&](const Creation& creation, uint64_t min_delay) {
-    if (!creation.client_timestamp) return false;
+    // A lagging node may apply an older entry after the arrival of a current statement.
+    if (creation.is_estimate && !is_current &&
+        is_plausible_delay(client_timestamp, creation.client_timestamp.value(), min_delay)) {
+      return true;
+    }
+    const std::optional<int64_t> recorded = creation.get_recorded_timestamp();
+    if (!recorded) return false;
     // A fast clock must not block the clients whose clocks are correct.
-    if (is_current && *creation.client_timestamp > now) return false;
-    return is_plausible_delay(client_timestamp, *creation.client_timestamp, min_delay);
+    if (is_current && *recorded > now) return false;
+    return is_plausible_delay(client_timestamp, *recorded, min_delay);
   };
   const auto is_later = [&](const Creation& creation, uint64_t min_delay = 0) {
     return has_later_timestamp(creation, min_delay) ||

@@ -25,6 +25,16 @@ struct Creation {
   // If the entry is unknown, the time at which a node learned of the object.
   std::optional<int64_t> client_timestamp{};
   WIDECORE_FIELDS(epoch, client_timestamp)
+
+  // Whether `client_timestamp` may be the time at which this process applied an entry. If so,
+  // `recorded_timestamp` is its value without those estimates. Neither is serialized, because an
+  // estimate of an earlier process precedes each statement that arrives without a delay.
+  bool is_estimate = false;
+  std::optional<int64_t> recorded_timestamp{};
+
+  std::optional<int64_t> get_recorded_timestamp() const {
+    return is_estimate ? recorded_timestamp : client_timestamp;
+  }
 };
 
 // Has an entry for each existing keyspace, table and added column. It has only estimates for what
