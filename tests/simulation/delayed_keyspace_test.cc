@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/result_set.h"
 #include "protocol/handshake.h"
@@ -58,6 +59,19 @@ TEST_F(DelayedKeyspaceTest, SlowClockIsAcceptedOnceItPassesTheCreationOfTheKeysp
   simulation.run_for(4s);
   ASSERT_OK(execute_query("TRUNCATE ks.t", 4s));
   EXPECT_EQ(count_rows(), 0U);
+}
+
+// A known issue: only a timestamp within 1 s of its arrival disregards a creation in the future.
+TEST_F(DelayedKeyspaceTest, KnownIssueFastCreatorOfTheKeyspaceBlocksAnotherClient) {
+  ASSERT_OK(
+      execute_query("CREATE KEYSPACE fast WITH replication = "
+                    "{'class': 'SimpleStrategy', 'replication_factor': 3}",
+                    -10min));
+  ASSERT_OK(execute_query("CREATE TABLE fast.t (k int PRIMARY KEY)", 2s));
+  const Result<ByteBuffer> response = execute_query("TRUNCATE fast.t", 2s);
+  const bool is_refused = !response && response.error().message.contains("delayed or repeated");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+  EXPECT_OK(execute_query("TRUNCATE fast.t", 0s));
 }
 
 }  // namespace

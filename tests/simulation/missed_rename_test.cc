@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cql/query_processor.h"
 #include "cql/statement_id.h"
@@ -87,6 +88,15 @@ TEST_F(MissedRenameTest, NodeWithoutReplicasReturnsNoEarlierFieldName) {
 TEST_F(MissedRenameTest, PreparationNeedsOnlyOneReplica) {
   isolate_node(0);
   for (const size_t index : {size_t{0}, kNonReplica}) EXPECT_OK(prepare_update(index));
+}
+
+// A known issue: the driver does not repeat this PREPARE on another node.
+TEST_F(MissedRenameTest, KnownIssueIsolatedNodeFailsThePreparationOfAnUnalteredType) {
+  ASSERT_OK(prepare_update(kNonReplica));
+  isolate_node(kNonReplica);
+  ASSERT_OK(prepare_update(0));
+  const bool is_unavailable = get_error_code(prepare_update(kNonReplica)) == ErrorCode::unavailable;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unavailable), "is_unavailable");
 }
 
 }  // namespace
