@@ -350,6 +350,26 @@ def test_compare_ignores_the_order_of_a_nested_set(
     ]
 
 
+@expect_failure("the checkpoint does not pass a row that waits for the final scan of the source")
+def test_compare_resumes_with_unsorted_partition_keys(
+    session: Session, tmp_path: Path, unsorted_source: str
+) -> None:
+    create_tables_with_nested_sets(session, "(p, t)")
+    row_count = 1000
+    for p in range(row_count):
+        session.execute(f"INSERT INTO old (p, t, v) VALUES ({p}, ([2, 1]), 0)")
+    assert run_migrate(session, "copy", tmp_path, unsorted_source).returncode == 0
+    # The second difference stops the comparison near the end of the ring.
+    for (p,) in select_rows(session, "SELECT p FROM old")[-2:]:
+        session.execute(f"DELETE FROM new WHERE p = {p} AND t = ({{1, 2}})")
+    options = (unsorted_source, "--scans=1", "--max-differences=1")
+    assert "resumes from" in run_migrate(session, "compare", tmp_path, *options).stderr
+    result = run_migrate(session, "compare", tmp_path, unsorted_source)
+    assert "Resuming" in result.stderr and " rows: 2 differ" in result.stdout
+    repeated_count = int(result.stdout.splitlines()[-1].split()[1])
+    assert_promise(repeated_count < row_count / 10, f"repeated_count={repeated_count}")
+
+
 @expect_failure("widecore sorts the sets of a key, so the two rows have one key")
 def test_copy_keeps_rows_whose_keys_differ_in_the_order_of_a_set(
     session: Session, tmp_path: Path, unsorted_source: str
