@@ -24,6 +24,7 @@ constexpr std::string_view kUnfinishedGenerationName = "retiring";
 // A store gets this name before it is removed, so that no partly removed store is imported.
 constexpr std::string_view kImportedStoreName = "imported";
 constexpr uint64_t kSpaceMarginDivisor = 12;
+constexpr const char* kShortenedLogReason = "its log ends before a position that it had synced";
 
 // Once a store has moved or was imported, the others no longer reveal the core count. A generation
 // therefore has a second copy of its layout file, in this directory.
@@ -36,6 +37,13 @@ std::string get_copy_directory(const std::string& generation) {
 constexpr RecordFormat kNextCoreFormat{"WCNEXTCORE", 1};
 
 std::string get_next_core_path(const std::string& generation) { return generation + "/next_core"; }
+
+// The log positions of a generation's stores at their retirement. Earlier releases do not write it.
+constexpr RecordFormat kLogPositionsFormat{"WCLOGPOSITIONS", 1};
+
+std::string get_log_positions_path(const std::string& generation) {
+  return generation + "/log_positions";
+}
 
 Task<Result<std::vector<std::string>>> list_generations(std::string data_directory) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(data_directory));
@@ -100,25 +108,6 @@ Task<Result<>> record_store_loss(std::string data_directory, std::string generat
                                                         {{.core = core, .is_damaged = true}});
 }
 
-// A missing store would be created empty. Its log position does not reveal that if it was 0, as
-// after an import of SSTables. The recovery state is saved only after all stores were opened.
-Task<Result<>> record_missing_stores(std::string data_directory, uint32_t core_count) {
-  const auto state =
-      co_await convergence::load_recovery_state(get_recovery_state_path(data_directory));
-  // Recovery handles an unusable state.
-  if (!state || state->boots.empty() || state->boots.back().log_positions.size() != core_count) {
-    co_return {};
-  }
-  for (CoreId core = 0; core < core_count; ++core) {
-    CO_ASSIGN_OR_RETURN(const bool has_files, co_await storage::check_store_has_files(
-                                                  get_store_directory(data_directory, core)));
-    if (has_files) continue;
-    CO_RETURN_IF_ERROR(
-        co_await record_store_loss(data_directory, data_directory, core, "it has no files"));
-  }
-  co_return {};
-}
-
 // Records a damaged log in the recovery state.
 Task<Result<storage::RetiredLogBounds>> inspect_store(std::string data_directory,
                                                       std::string generation, CoreId core) {
@@ -127,10 +116,56 @@ Task<Result<storage::RetiredLogBounds>> inspect_store(std::string data_directory
                                                     record_loss);
 }
 
+// A missing store would be created empty. Its log position does not reveal that if it was 0, as
+// after an import of SSTables. The recovery state is saved only after all stores were opened.
+Task<Result<>> record_missing_stores(std::string data_directory, uint32_t core_count) {
+  const auto state =
+      co_await convergence::load_recovery_state(get_recovery_state_path(data_directory));
+  // Recovery handles an unusable state.
+  if (!state || state->boots.empty()) co_return {};
+  const convergence::LogPositions& required = state->layout_change_positions;
+  if (required.empty() && state->boots.back().log_positions.size() != core_count) co_return {};
+  if (!required.empty()) core_count = required.size();
+  for (CoreId core = 0; core < core_count; ++core) {
+    CO_ASSIGN_OR_RETURN(const bool has_files, co_await storage::check_store_has_files(
+                                                  get_store_directory(data_directory, core)));
+    if (has_files) {
+      if (required.empty()) continue;
+      // Recovery compares no positions during a layout change, and the import advances them.
+      CO_ASSIGN_OR_RETURN(const storage::RetiredLogBounds bounds,
+                          co_await inspect_store(data_directory, data_directory, core));
+      if (bounds.last_sequence >= required[core]) continue;
+    }
+    CO_RETURN_IF_ERROR(co_await record_store_loss(
+        data_directory, data_directory, core, has_files ? kShortenedLogReason : "it has no files"));
+  }
+  co_return {};
+}
+
 Task<Result<bool>> has_stores(std::string generation) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await list_directory(generation));
   co_return std::ranges::any_of(
       entries, [](const DirectoryEntry& entry) { return entry.name.starts_with(kStorePrefix); });
+}
+
+// Moves RecoveryState::layout_change_positions to `generation`. Call it before any store moves, so
+// that they never apply to the stores of the next layout.
+Task<Result<>> retire_log_positions(std::string data_directory, std::string generation) {
+  const std::string state_path = get_recovery_state_path(data_directory);
+  // A killed process may have left the replacement of the recovery state unsynced.
+  CO_RETURN_IF_ERROR(co_await sync_directory(data_directory));
+  CO_ASSIGN_OR_RETURN(const convergence::LogPositions positions,
+                      co_await convergence::load_layout_change_positions(state_path));
+  if (positions.empty()) co_return {};
+  CO_RETURN_IF_ERROR(co_await record_missing_stores(data_directory, positions.size()));
+  CO_RETURN_IF_ERROR(co_await save_record_file(kLogPositionsFormat,
+                                               get_log_positions_path(generation), positions));
+  co_return co_await convergence::save_layout_change_positions(state_path, {});
+}
+
+Task<convergence::LogPositions> get_durable_positions(std::span<storage::Store* const> stores) {
+  co_return co_await run_on_all_cores(
+      [&] { return stores[get_core_id()]->get_durable_sequence(); });
 }
 
 // The layout file moves last: while it is here, some stores may be too.
@@ -152,6 +187,7 @@ Task<Result<>> finish_retirement(std::string data_directory) {
   if (layout) {
     CO_RETURN_IF_ERROR(co_await create_directories(get_copy_directory(generation)));
     CO_RETURN_IF_ERROR(co_await write_sharding_layout(get_copy_directory(generation), *layout));
+    CO_RETURN_IF_ERROR(co_await retire_log_positions(data_directory, generation));
     CO_ASSIGN_OR_RETURN(const auto stores,
                         co_await measure_stores(data_directory, layout->core_count));
     CO_ASSIGN_OR_RETURN(const bool has_moved_stores, co_await has_stores(generation));
@@ -222,6 +258,10 @@ class GenerationImporter {
       }
       for (const CoreId core : group) CO_RETURN_IF_ERROR(co_await carry_over_backlog(core));
       CO_RETURN_IF_ERROR(co_await copy_stores(group));
+      // From the next step on, the new stores have the only copy of `group`.
+      const convergence::LogPositions positions = co_await get_durable_positions(stores_);
+      CO_RETURN_IF_ERROR(co_await convergence::save_layout_change_positions(
+          get_recovery_state_path(data_directory_), positions));
       CO_RETURN_IF_ERROR(co_await save_record_file<CoreId>(
           kNextCoreFormat, get_next_core_path(generation_), group.back() + 1));
       for (const CoreId core : group) CO_RETURN_IF_ERROR(co_await remove_store(core));
@@ -239,6 +279,12 @@ class GenerationImporter {
   Task<Result<>> carry_over_backlog(CoreId old_core) const {
     CO_ASSIGN_OR_RETURN(const storage::RetiredLogBounds bounds,
                         co_await inspect_store(data_directory_, generation_, old_core));
+    const auto required = co_await load_record_file<convergence::LogPositions>(
+        kLogPositionsFormat, get_log_positions_path(generation_));
+    if (required && old_core < required->size() && bounds.last_sequence < (*required)[old_core]) {
+      CO_RETURN_IF_ERROR(
+          co_await record_store_loss(data_directory_, generation_, old_core, kShortenedLogReason));
+    }
     const Result<CursorState> old_state =
         co_await load_cursor_state(get_cursor_path(get_store_directory(generation_, old_core)));
     CursorState added = old_state.value_or(CursorState{.peers_with_dropped_writes = {kAllPeers}});

@@ -27,6 +27,7 @@ bool has_reached_positions(const LogPositions& positions, const LogPositions& re
 }
 
 void RecoveryState::start_boot(uint64_t boot_id, const LogPositions& log_positions) {
+  layout_change_positions.clear();
   if (!boots.empty()) boots.back().log_positions = log_positions;
   if (!active_witnesses && !boots.empty()) verified_boot_id = boots.back().boot_id;
   const uint64_t boot_number = boots.empty() ? 1 : boots.back().boot_number + 1;

@@ -123,11 +123,14 @@ struct RecoveryState {
   // Set from the operator's end of a verification until a checked boot ends without a loss. An old
   // disk then logs writes with its old confirmed time, so a purge fence may refuse their replay.
   bool may_have_backdated_writes = false;
+  // While is_layout_changing(): the synced positions of the stores that are not retired. Empty
+  // from a retirement until the new stores have the only copy of any data.
+  LogPositions layout_change_positions;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
                   copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number,
                   resumption_placement_epoch, active_witnesses, boots_by_witness, verified_boot_id,
                   unverified_spans, is_last_boot_checked, first_unchecked_sequences,
-                  missed_purge_state, may_have_backdated_writes)
+                  missed_purge_state, may_have_backdated_writes, layout_change_positions)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);

@@ -30,6 +30,34 @@ class CoreCountTest : public TopologyFixture {
     return std::ranges::any_of(machines_[kNode]->get_disk().list_files(),
                                [](const std::string& path) { return path.contains("/retir"); });
   }
+  // Returns the directory of a file in `subdirectory` of a retired generation, or an empty string.
+  std::string find_retired_directory(std::string_view subdirectory) {
+    for (const std::string& path : machines_[kNode]->get_disk().list_files()) {
+      if (path.starts_with("/data/retired") && path.contains(subdirectory)) {
+        return get_parent_directory(path);
+      }
+    }
+    return "";
+  }
+  void kill_after_import() {
+    start_with_cores(3);
+    ASSERT_TRUE(simulation_.run_until([&] { return has_retired_files(); }, 1min));
+    ASSERT_TRUE(simulation_.run_until([&] { return !has_retired_files(); }, 1min));
+    machines_[kNode]->kill_process();
+  }
+  void remove_directory_durably(const std::string& directory) {
+    ASSERT_OK(simulation_.run_task(*machines_[kNode], [&]() -> Task<Result<>> {
+      CO_RETURN_IF_ERROR(co_await sync_directory("/data"));
+      CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
+      co_return co_await sync_directory(get_parent_directory(directory));
+    }));
+  }
+  void expect_rebuild(uint32_t core_count, int version) {
+    start_with_cores(core_count);
+    wait_for_recovery();
+    ASSERT_GT(read_metric(kNode, kRebuiltSpans), 0);
+    expect_stored_keys(kNode, version);
+  }
 };
 
 TEST_F(CoreCountTest, NodeKeepsItsDataAndServesWithTheNewCount) {
@@ -146,7 +174,7 @@ TEST_F(CoreCountTest, StoreThatIsLostDuringAnInterruptedMoveIsCopiedAgain) {
   ASSERT_TRUE(simulation_.run_until([&] { return find_retired_store().has_value(); }, 1min));
   machines_[kNode]->kill_process();
   const std::string store = *find_retired_store();
-  ASSERT_OK(simulation_.run_task(*machines_[kNode], [&] { return remove_directory_tree(store); }));
+  remove_directory_durably(store);
   start_with_cores(3);
   wait_for_recovery();
   EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0);
@@ -177,6 +205,56 @@ TEST_F(CoreCountTest, StoreThatIsEmptiedDuringAnInterruptedMoveIsCopiedAgain) {
   wait_for_recovery();
   EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0);
   expect_stored_keys(kNode, 1);
+}
+
+TEST_F(CoreCountTest, NewStoreThatIsLostAfterTheImportIsCopiedAgain) {
+  simulation_.run_for(5s);
+  kill_after_import();
+  remove_directory_durably("/data/core1");
+  expect_rebuild(3, 1);
+}
+
+TEST_F(CoreCountTest, NewLogThatIsLostAfterTheImportIsCopiedAgain) {
+  int version = 1;
+  for (const uint32_t core_count : {2, 3}) {
+    write_all_keys(++version);
+    simulation_.run_for(5s);
+    kill_after_import();
+    remove_directory_durably("/data/core1/log");
+    expect_rebuild(core_count, version);
+  }
+}
+
+TEST_F(CoreCountTest, RetiredLogThatIsLostBeforeTheImportIsCopiedAgain) {
+  // The checkpoint of a store that has flushed would reveal the loss, so this creates new stores.
+  simulation_.run_for(5s);
+  start_with_cores(4);
+  wait_for_recovery();
+  write_all_keys(2);
+  simulation_.run_for(5s);
+  start_with_cores(3);
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return !find_retired_directory("/core1/log/").empty(); }, 1min));
+  machines_[kNode]->kill_process();
+  remove_directory_durably(find_retired_directory("/core1/log/"));
+  expect_rebuild(3, 2);
+}
+
+TEST_F(CoreCountTest, CrashesAndPowerLossesRecordNoLoss) {
+  write_all_keys(2);
+  simulation_.run_for(5s);
+  simulation_.isolate_machine(*machines_[kNode]);
+  Random& random = simulation_.get_random();
+  for (int start_count = 0; start_count < 200; ++start_count) {
+    start_with_cores(random.draw_between(1, 4));
+    simulation_.run_for(100us * random.draw_between(1, uint64_t{1} << random.draw_between(4, 11)));
+    if (random.draw_below(2) == 0) machines_[kNode]->kill_process();
+  }
+  start_with_cores(3);
+  simulation_.heal_network();
+  wait_for_recovery();
+  EXPECT_EQ(read_metric(kNode, kDiskLosses) + read_metric(kNode, kRebuiltSpans), 0);
+  expect_stored_keys(kNode, 2);
 }
 
 // The new stores have no files yet when they are retired too.
