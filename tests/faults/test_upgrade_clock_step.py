@@ -5,8 +5,9 @@ from pathlib import Path
 
 import pytest
 
+from faults.injection import block_links, list_links_between
 from faults.test_upgrade import SMALL_CLUSTER, set_clock_offset, upgrade_node
-from harness.cluster import ClusterOptions, Node, wait_for_transition, wait_until
+from harness.cluster import ClusterOptions, LocalCluster, Node, wait_for_transition, wait_until
 from harness.known_issues import assert_promise, expect_failure
 from harness.load import create_records_table
 from harness.releases import run_release_cluster, use_release
@@ -134,6 +135,38 @@ def test_upgrade_confirms_no_step_that_all_old_peers_trust(
         assert_promise(seconds > STEP_SECONDS / 2, "the step was confirmed")
 
 
+def upgrade_two_nodes_during_join(cluster: LocalCluster) -> None:
+    """A blocked link between the joining node and a replica, both of 0.1.0, stalls the join."""
+
+    def list_member_addresses(field: str, value: object) -> list[str]:
+        members = cluster.nodes[0].run_admin_command("status")["nodes"]
+        return [member["address"] for member in members if member[field] == value]
+
+    def has_topology_change(node: Node) -> bool:
+        return bool(node.run_admin_command("status").get("topology_change"))
+
+    first_node, second_node, old_node = cluster.nodes
+    # The admission of a node of 0.1.0 needs its link to the leader.
+    if old_node.address in list_member_addresses("metadata_role", "leader"):
+        second_node, old_node = old_node, second_node
+    new_node = cluster.declare_node()
+    with ThreadPoolExecutor() as executor:
+        with block_links(list_links_between([old_node], [new_node])):
+            with use_release("0.1.0"):
+                join = executor.submit(cluster.start_node, new_node)
+                wait_until(lambda: has_topology_change(old_node), "the join has started")
+            wait_until(
+                lambda: new_node.address in list_member_addresses("is_up", True),
+                "the joining node is up",
+            )
+            for node in (first_node, second_node):
+                upgrade_node(cluster, node)
+                wait_for_clock_measurement(node)
+            assert has_topology_change(old_node)
+        join.result()
+    wait_for_transition(cluster.nodes)
+
+
 @pytest.mark.usefixtures("private_namespaces")
 @pytest.mark.parametrize(
     "mode",
@@ -141,6 +174,7 @@ def test_upgrade_confirms_no_step_that_all_old_peers_trust(
         "rolling",
         pytest.param("simultaneous", marks=expect_failure("only a repair of 0.1.0 saves the time")),
         pytest.param("member_down", marks=expect_failure("all peers must confirm the time")),
+        pytest.param("join", marks=expect_failure("0.1.0 reports no time in a topology change")),
     ],
 )
 def test_upgrade_long_after_a_repair_delays_no_purging(
@@ -172,6 +206,9 @@ def test_upgrade_long_after_a_repair_delays_no_purging(
                 upgrade_node(cluster, node)
                 wait_for_clock_measurement(node)
             cluster.start_node(cluster.nodes[2])
+            wait_for_clock_measurement(cluster.nodes[0])
+        elif mode == "join":
+            upgrade_two_nodes_during_join(cluster)
             wait_for_clock_measurement(cluster.nodes[0])
         else:
             for node in cluster.nodes:
