@@ -14,4 +14,4 @@ keeps the sum over a restart.
 
 **Cost.** A flush passes over its entries once more. Deletions of absent rows count too, so a table is rewritten in vain after deletions of a tenth of its row count.
 
-**Tests.** `DeletedRangeTest.CompactionStartsForDeletedRowsAndNeedsSpaceOnlyForTheOthers`. `DeletedRangeTest.*ACompaction`, `DeletedRangeTest.RestartKeepsTheSizeOfDeletedRows`.
+**Tests.** `DeletedRangeFormatTest.CompactionStartsForDeletedRowsAndNeedsSpaceOnlyForTheOthers`. `DeletedRangeTest.*ACompaction`, `DeletedRangeTest.RestartKeepsTheSizeOfDeletedRows`.

@@ -92,6 +92,6 @@ Test: `DelayedTruncationTest.DiscardsNothingAfterItsKeyspaceWasDroppedAndCreated
 **Fix.** The statement is compared with that `CREATE` too.
 
 **Cost.** A client with a slow clock cannot truncate or drop even its own table in a keyspace that another client has created within that error. Its statement equals a delayed one.
-Two tests of `DelayedTruncationTest` sent such a statement, so their keyspace is now created without a timestamp.
+The tests of `SlowClockTruncationTest` send such a statement, so their keyspace is created without a timestamp.
 
 **Tests.** `DelayedKeyspaceTest.*`.

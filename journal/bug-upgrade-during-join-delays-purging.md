@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. Disregarding the upgraded peers' lower times would confirm a step that only the remaining old nodes trust.
 
-**Test.** The expected failure `test_upgrade_long_after_a_repair_delays_no_purging[member_down]` shows the same lag with a peer that is down. None has a topology change.
+**Test.** The expected failure `test_upgrade_long_after_a_repair_delays_no_purging[join]`, in which a blocked link stalls the join. It showed the lag in 16 of 16 runs on two cores, and none in one run in which the join ended first.

@@ -184,6 +184,22 @@ A seventh independent model read the changes to existing tests from `06e4eb5` to
 | Expected failures of restores, batches, clocks and statement ids became ordinary tests | Accepted. Each asserts the correct result, and the narrower bugs have new expected failures |
 | `SlowSnapshotsThatStartTogetherKeepTheirTombstones`, `DeadWitnessRestoreTest`, `ReplicaCluster` | Accepted; only moved |
 
+## Eighth review
+
+An eighth independent model read the changes to existing tests from `9e2e314e` to `5eab549b`, and two earlier ones. Nobody else has checked its corrections.
+
+| Change | Verdict |
+|---|---|
+| The simulation wipes an old disk that has lost its backlog (`39dcf2b6`) | **Less strict, and not corrected;** from reading. Such a disk had to recover without an operator. That wait is the cost of the fix, and no check of data changed. But the condition is too wide: it holds for a node that had any disk error earlier in the seed, or that `AddressInjector` allowed to exit. A needless wait with that reason passes there. `OldDiskBacklogTest` requires that there is none |
+| `last_copies_are_discarded` named a directed test (`194198ae`) | **Less strict.** 4,000 seeds passed because the substitutions left a later delivery check in force. A third one removes it, the entry uses random seeds again, and seed 149 fails only with the bug |
+| `DelayedTruncationTest` creates its keyspace without a timestamp (`722755c3`) | **Less strict.** Constant timestamps and queued statements no longer had to succeed in a keyspace that a driver has created. 20 of the 22 tests pass with the old set-up, which is restored. Only the three with a slow clock keep the new one, as `SlowClockTruncationTest`; the changelog states that refusal |
+| `StateWithoutCreationsAdmitsNoDelayedStatement` first truncates its table | It checks more, but had lost the case of a table that was only created. That is restored as a test of its own |
+| `ReplacedNodesReturnNoPurgedRow` truncates the unwritten table (`234e4c5f`) | Accepted. The check of the purged row is unchanged. The refusal without that `TRUNCATE` is the cost of the fix, with an expected failure and a line in the README |
+| `max_burst_size` defaults to 4 (`076fd5d8`) | Accepted. The old default drew from an empty range. Random seeds set their own value |
+| Expected failures of clocks, delayed statements, restores, fences, successors, old disks, pulls and repairs became ordinary tests | Accepted. Each asserts the correct result, and the narrower bugs have new expected failures. `PullIsolationTest` allows a later copy of a part of a batch, which shows nothing new |
+| `SlowRequestsAreAttributedToTheDiskOrAPeer` (`df400d7`) | Accepted, and stricter: it only gained 20 writes and an exact count |
+| `statement_id_test.cc` since `3cfe0a8` | Accepted. No assertion became an expected failure; the new ones are new cases. An outdated Node.js value now gets exactly one `Unprepared` before the same refusal |
+
 ## Checks that were loosened earlier
 
 | Check | State |

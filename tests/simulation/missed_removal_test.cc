@@ -480,17 +480,6 @@ class DelayedTruncationTest : public MissedRemovalTest {
  protected:
   static constexpr std::string_view kTruncation = "TRUNCATE simulation.t";
 
-  // Like the table, the keyspace is created without a client timestamp, so that only the statements
-  // of a test can cause a refusal.
-  void SetUp() override {
-    cluster.start_all_nodes();
-    simulation.run_for(3s);
-    ASSERT_OK(execute_query(1,
-                            "CREATE KEYSPACE simulation WITH replication = "
-                            "{'class': 'SimpleStrategy', 'replication_factor': 3}"));
-    MissedRemovalTest::SetUp();
-  }
-
   // Has a client timestamp if `clock_error` is set. Call on the client's machine.
   static ByteBuffer make_dated_frame(std::string_view text, std::optional<Duration> clock_error) {
     protocol::QueryRequest request{text, {}};
@@ -553,11 +542,25 @@ class DelayedTruncationTest : public MissedRemovalTest {
   }
 };
 
+// The keyspace is created without a client timestamp, which would refuse every DROP and TRUNCATE of
+// a slow clock.
+class SlowClockTruncationTest : public DelayedTruncationTest {
+ protected:
+  void SetUp() override {
+    cluster.start_all_nodes();
+    simulation.run_for(3s);
+    ASSERT_OK(execute_query(1,
+                            "CREATE KEYSPACE simulation WITH replication = "
+                            "{'class': 'SimpleStrategy', 'replication_factor': 3}"));
+    DelayedTruncationTest::SetUp();
+  }
+};
+
 TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterItsRepetition) {
   EXPECT_EQ(repeat_delayed_truncation(0s), 1U);
 }
 
-TEST_F(DelayedTruncationTest, SlowClientClockRefusesOnlyTheDelayedStatement) {
+TEST_F(SlowClockTruncationTest, SlowClientClockRefusesOnlyTheDelayedStatement) {
   EXPECT_EQ(repeat_delayed_truncation(-1h), 1U);
   EXPECT_OK(execute_dated_query(kTruncation, -1h));
 }
@@ -717,7 +720,7 @@ TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithAClockThatIsFastByTheD
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
 }
 
-TEST_F(DelayedTruncationTest, ChangeOfAnotherColumnRefusesNoQueuedDrop) {
+TEST_F(SlowClockTruncationTest, ChangeOfAnotherColumnRefusesNoQueuedDrop) {
   ASSERT_OK(execute_query(1, "CREATE TABLE simulation.u (id int PRIMARY KEY, a int, b int)"));
   ASSERT_OK(execute_dated_query("ALTER TABLE simulation.u DROP a", 0s));
   ASSERT_OK(execute_dated_query("ALTER TABLE simulation.u ADD c int", 0s));
@@ -741,7 +744,7 @@ TEST_F(DelayedTruncationTest, QueuedTruncationsAllSucceedAndDiscardEarlierWrites
   EXPECT_EQ(count_rows(1, kSelectRow), 0U);
 }
 
-TEST_F(DelayedTruncationTest, SlowClockGetsNoSuccessWithoutAnEffect) {
+TEST_F(SlowClockTruncationTest, SlowClockGetsNoSuccessWithoutAnEffect) {
   ASSERT_OK(execute_dated_query(kTruncation, 0s));
   ASSERT_OK(execute_query(1, kInsertRow));
   EXPECT_EQ(get_error_code(execute_dated_query(kTruncation, -5s)), ErrorCode::unavailable);

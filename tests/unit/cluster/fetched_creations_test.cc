@@ -67,6 +67,14 @@ TEST_F(FetchedCreationsTest, StateWithoutCreationsAdmitsNoDelayedStatement) {
   EXPECT_OK(change_schema(2, DropTable{table_}, 0s));
 }
 
+TEST_F(FetchedCreationsTest, StateWithoutCreationsProtectsATableThatWasNeverTruncated) {
+  cluster_.nodes[2].machine->cut_power();
+  ASSERT_OK(cluster_.change_schema(cluster_.nodes[0], make_keyspace("missed")));
+  ASSERT_NO_FATAL_FAILURE(restart_without_creations({0, 1}));
+  expect_refusals(2, 10min);
+  EXPECT_OK(change_schema(2, DropTable{table_}, 0s));
+}
+
 TEST_F(FetchedCreationsTest, NodeThatJoinsWithoutCreationsAdmitsNoDelayedStatement) {
   ASSERT_NO_FATAL_FAILURE(restart_without_creations({0, 1, 2}));
   cluster_.add_node();
