@@ -334,18 +334,21 @@ Result<> DiskLossInjector::wait_for_rebuilds(const std::vector<size_t>& nodes) {
 Result<> DiskLossInjector::settle_cluster() {
   RETURN_IF_ERROR(faults_.end_all_faults());
   const std::vector<size_t> nodes = cluster_.list_active_nodes();
-  return wait_until("complete recovery and catch-up", [&] {
+  RETURN_IF_ERROR(wait_until("complete recovery and catch-up", [&] {
     return workload_.get_pending_count() == 0 && std::ranges::all_of(nodes, [this](size_t node) {
              return cluster_.is_witness(node) && has_recovered_data_and_vote(node) &&
                     cluster_.read_metric(node, "widecore_catch_up_pending_records") == 0 &&
                     cluster_.read_metric(node, "widecore_catch_up_peers_needing_repair") == 0;
            });
-  });
+  }));
+  last_settle_time_ = simulation_.get_elapsed_time();
+  return {};
 }
 
 bool DiskLossInjector::wipe_old_disk_without_backlog() {
   if (!last_loss_time_ || is_clone_running_ || has_corrupted_log_in_concurrent_losses_ ||
-      !faults_.has_had_disk_errors(affected_node_) || !cluster_.is_serving(affected_node_)) {
+      !faults_.has_disk_fault_since(affected_node_, last_settle_time_) ||
+      !cluster_.is_serving(affected_node_)) {
     return false;
   }
   const std::string wait_reason =
@@ -377,7 +380,7 @@ Result<> DiskLossInjector::wait_until(std::string_view goal,
 std::string DiskLossInjector::corrupt_random_byte(
     size_t node, const std::function<bool(std::string_view)>& accepts_path) {
   has_corrupted_disk_ = true;
-  faults_.allow_failure_exit(node);
+  faults_.record_disk_fault(node);
   SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
   std::vector<std::string> paths = disk.list_files();
   std::erase_if(paths, [&](const std::string& path) {

@@ -78,6 +78,7 @@ class DiskLossInjector {
   size_t affected_node_;                  // The only node that may lack data between two rounds.
   std::map<size_t, DiskCopy> old_disks_;  // By node.
   std::optional<Duration> last_loss_time_;
+  Duration last_settle_time_{};
   bool has_corrupted_disk_ = false;
   bool is_clone_running_ = false;
   bool may_have_undetected_corruption_ = false;

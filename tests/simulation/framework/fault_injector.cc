@@ -79,6 +79,11 @@ Result<> FaultInjector::end_all_faults() {
   return restart_exited_nodes();
 }
 
+void FaultInjector::record_disk_fault(size_t node) {
+  allow_failure_exit(node);
+  last_disk_fault_times_[node] = simulation_.get_elapsed_time();
+}
+
 Result<> FaultInjector::restart_exited_nodes() {
   for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
     const std::optional<int> exit_status = cluster_.get_machine(node).get_exit_status();
@@ -299,7 +304,7 @@ void FaultInjector::inject_disk_fault(FaultKind kind, size_t node) {
     *draw_element(random_, {&options.read_error_probability, &options.write_error_probability,
                             &options.sync_error_probability}) = draw_element(random_, {0.05, 0.5});
   }
-  if (kind != FaultKind::slow_disk) allow_failure_exit(node);
+  if (kind != FaultKind::slow_disk) record_disk_fault(node);
   schedule_recovery([this, &options, node] {
     log_info("the disk of node{} is healthy", node);
     options = {.sector_bytes = options.sector_bytes,

@@ -36,7 +36,11 @@ class FaultInjector {
   void keep_node_down(size_t node);
   // From now on, the node may exit with an error status.
   void allow_failure_exit(size_t node) { nodes_with_disk_errors_.insert(node); }
-  bool has_had_disk_errors(size_t node) const { return nodes_with_disk_errors_.contains(node); }
+  // Call when the disk of `node` becomes full, faulty or corrupt. Implies allow_failure_exit().
+  void record_disk_fault(size_t node);
+  bool has_disk_fault_since(size_t node, Duration elapsed_time) const {
+    return last_disk_fault_times_.contains(node) && last_disk_fault_times_.at(node) >= elapsed_time;
+  }
   // Runs the simulation until all requests of `burst` have started.
   void run_burst(const Burst& burst);
   // Also continues topology changes. The expiry of `timeout` is no error, because a transition may
@@ -74,6 +78,7 @@ class FaultInjector {
   std::map<FaultKind, int> counts_by_kind_;
   std::multimap<int, std::function<void()>> recoveries_;  // By round.
   std::set<size_t> nodes_with_disk_errors_;
+  std::map<size_t, Duration> last_disk_fault_times_;
   TopologyOperator topology_operator_{cluster_, settings_};
   DiskLossInjector disk_losses_{*this, cluster_, workload_, settings_};
   TableChanger table_changer_;
