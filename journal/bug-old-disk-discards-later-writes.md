@@ -28,3 +28,6 @@ The operator must then choose: `accept-data-loss` keeps the new writes and the p
 **Simulator.** Three of 5,000 seeds with rollbacks, corruption and full disks reach that wait. If a check times out, the node with the injected loss has also had a disk fault, and its status gives exactly that reason, the simulator now empties its disk and repeats the check. No check of data has changed.
 
 **Tests.** `OldDiskBacklogTest.*`, `OldDiskWithoutCursorsTest.*`, `RepeatedRollbackTest.*`.
+
+**Open.** An independent model that tested witnesses showed two needless waits, after which `accept-data-loss` returned 100 of 100 deleted rows. A change of `cores` marks a flushed backlog as dropped (`OldDiskBacklogTest.KnownIssue*`).
+A cursor file of 0.2.0 does not say which records were dropped, so writes from before the copy count as later ones.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
@@ -766,6 +767,29 @@ TEST_P(OldDiskBacklogTest, KeepsAWriteAtOneWhoseBacklogWasDropped) {
 TEST_P(OldDiskBacklogTest, ProceedsIfTheBacklogIsIntact) {
   resume_rebuild();
   expect_complete_rebuild();
+}
+
+TEST_P(OldDiskBacklogTest, KnownIssueIntactBacklogCountsAsLostAfterACoreCountChange) {
+  ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->flush_memtables(); }));
+  simulation_.run_for(3s);
+  machines_[1]->cut_power();
+  machines_[1]->set_core_count(2);
+  start_node(1);
+  resume_rebuild();
+  simulation_.run_for(60s);
+  const bool is_recovering = get_status().is_recovering();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovering), "is_recovering");
+  EXPECT_THAT(get_status().wait_reason,
+              testing::ContainsRegex("lost the backlog of later writes.*accept-data-loss"));
+  ASSERT_NE(read_from_store(0, "deleted"), row_);
+
+  ASSERT_OK(
+      run_on_node(1, 0, [](CoreServices& node) { return node.recovery->accept_data_loss(); }));
+  simulation_.run_for(30s);
+  ASSERT_FALSE(get_status().is_recovering());
+  ASSERT_OK(synchronize_ring(0));
+  const bool has_deleted_row = read_from_store(0, "deleted") == row_;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_deleted_row), "has_deleted_row");
 }
 
 TEST_P(OldDiskBacklogTest, ProceedsIfOnlyTheBacklogOfOneReplicaWasDropped) {
