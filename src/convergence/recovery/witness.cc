@@ -66,11 +66,10 @@ Task<> Witness::run_observation_loop() {
       neighbors_ = list_replica_neighbors(*metadata);
       neighbors_epoch = metadata->get_epoch();
     }
-    // Both captures block on a core that runs no tasks, which cannot sync its log either.
-    const auto wait_entry = log_wait_start_times_.insert(get_monotonic_time());
+    // These captures block on a frozen core while other cores acknowledge writes. The witnessed
+    // positions are then outdated, so this wait must not cause decline_fence().
     const DiskPosition local_position = co_await context_.capture_position();
     const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
-    log_wait_start_times_.erase(wait_entry);
     std::set<NodeId> peers = neighbors_;
     for (const auto& core_cursors : cursors->by_core) {
       for (const auto& [peer, cursor] : core_cursors.cursors) peers.insert(peer);

@@ -75,7 +75,7 @@ class Witness {
   Task<> fence_peer(NodeId peer);
   // Runs `wait`, which completes after a sync of the commit logs.
   Task<> track_log_wait(Task<> wait);
-  // Errors: replica_failure: a wait of track_log_wait(), or for a core, has lasted for too long.
+  // Errors: replica_failure: a wait of track_log_wait() has lasted for too long.
   Result<> check_log_progress() const;
   // Errors: replica_failure: the log reads of a core have blocked or failed for too long.
   Task<Result<>> check_log_reads();

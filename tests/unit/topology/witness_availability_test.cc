@@ -48,6 +48,35 @@ class WitnessAvailabilityTest : public SafetyFixture {
     EXPECT_FALSE(recovers_within(kRestarted, 30s));
     EXPECT_EQ(read_metric(kRestarted, "widecore_recovery_disk_losses_total"), 1);
   }
+  // Writes version 2 without kHealthy, stops kRestarted, and restores a copy of its disk that
+  // precedes the writes. Returns the keys whose writes were acknowledged.
+  std::vector<int> roll_back_acknowledged_writes(int key_count) {
+    simulation_.run_for(3s);
+    const auto snapshot = copy_disk();
+    simulation_.isolate_machine(*machines_[kHealthy]);
+    simulation_.reset_connections(*machines_[kRestarted], *machines_[kHealthy]);
+    simulation_.reset_connections(*machines_[kFaulty], *machines_[kHealthy]);
+    std::vector<int> keys;
+    for (int key = 0; key < key_count; ++key) {
+      if (write_partition(kRestarted, key, make_partition(key, 2))) keys.push_back(key);
+    }
+    simulation_.run_for(4s);
+    machines_[kRestarted]->cut_power();
+    simulation_.heal_network();
+    machines_[kRestarted]->get_disk().restore_snapshot(snapshot);
+    return keys;
+  }
+  // Expects version 2 from each QUORUM read that succeeds, and returns the number of those reads.
+  size_t read_updated_keys(const std::vector<int>& keys) {
+    size_t success_count = 0;
+    for (const int key : keys) {
+      const Result<std::string> partition = read_partition(kHealthy, key, ConsistencyLevel::quorum);
+      if (!partition) continue;
+      ++success_count;
+      EXPECT_TRUE(*partition == make_partition(key, 2)) << "stale read of key " << key;
+    }
+    return success_count;
+  }
   // Starts kHealthy. kRestarted answers its observation, and crashes before it has saved that boot.
   void crash_after_first_observation() {
     const NodeId peer = get_member_id(kRestarted);
@@ -136,21 +165,46 @@ TEST_F(WitnessAvailabilityTest, RestartedPeerWaitsForASlowReplay) {
   EXPECT_TRUE(first_cores_[kFaulty]->coordinator->get_catch_up().is_restart_replay_complete(peer));
 }
 
-TEST_F(WitnessAvailabilityTest, RestartedPeerServesBesideAPausedCore) {
+TEST_F(WitnessAvailabilityTest, KnownIssueRestartedPeerWaitsForAPausedCore) {
   start_with_data(/*faulty_core_count=*/2);
   stop_node(kRestarted);
   write_all_keys(2);
   machines_[kFaulty]->pause_core(1);
   start_node(kRestarted);
-  ASSERT_TRUE(recovers_within(kRestarted, 15s));
+  const bool is_verified = recovers_within(kRestarted, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_verified), "is_verified");
+  EXPECT_THAT(first_cores_[kRestarted]->recovery->get_status().wait_reason,
+              testing::HasSubstr("10.0.0.3:7000"));
+  machines_[kFaulty]->resume_process();
+  ASSERT_TRUE(recovers_within(kRestarted, 30s));
   expect_stored_keys(kRestarted, 2);
 }
 
-TEST_F(WitnessAvailabilityTest, WitnessWithAPausedCoreDetectsARollback) {
+// Core 0 of kFaulty acknowledges writes while its observation loop waits for core 1.
+TEST_F(WitnessAvailabilityTest, RollbackOfWritesBesideAPausedCoreCausesNoStaleRead) {
+  start_with_data(/*faulty_core_count=*/2);
+  machines_[kFaulty]->pause_core(1);
+  const std::vector<int> keys = roll_back_acknowledged_writes(/*key_count=*/10);
+  ASSERT_FALSE(keys.empty());
+  start_node(kRestarted);
+  recovers_within(kRestarted, 30s);
+  read_updated_keys(keys);
+  machines_[kFaulty]->resume_process();
+  ASSERT_TRUE(recovers_within(kRestarted, 1min));
+  simulation_.run_for(5s);
+  EXPECT_EQ(read_updated_keys(keys), keys.size());
+}
+
+TEST_F(WitnessAvailabilityTest, WitnessWithAPausedCoreDetectsARollbackAfterItResumes) {
   start_with_data(/*faulty_core_count=*/2);
   const auto snapshot = write_without_healthy_node();
   machines_[kFaulty]->pause_core(1);
-  expect_detected_rollback(snapshot);
+  restart_from_copy(snapshot);
+  EXPECT_FALSE(recovers_within(kRestarted, 30s));
+  machines_[kFaulty]->resume_process();
+  ASSERT_TRUE(recovers_within(kRestarted, 1min));
+  EXPECT_EQ(read_metric(kRestarted, "widecore_recovery_disk_losses_total"), 1);
+  expect_stored_keys(kRestarted, 2);
 }
 
 TEST_F(WitnessAvailabilityTest, WitnessThatStartedJustBeforeACrashInheritsTheObservation) {
