@@ -184,11 +184,13 @@ Task<> ClusterClock::reset_offsets() {
   has_confirmed_time_ = true;
   peer_offsets_.clear();
   accepted_offsets_.clear();
+  initial_peer_offset_.reset();
   co_await publish_estimate();
 }
 
 Task<> ClusterClock::lower_confirmed_time() {
   confirmed_clock_.limit_offset_to_wall_clock();
+  initial_peer_offset_.reset();
   co_await publish_confirmed_time();
 }
 
@@ -329,7 +331,8 @@ void ClusterClock::adopt_confirmed_time(const std::vector<Result<PeerOffsets>>& 
   // offer, so that a returning member would trust its wall clock.
   const bool is_repeated_comparison = provisional_offset_.has_value();
   if (min_offset && !has_confirmed_time_) {
-    provisional_offset_ = std::min(provisional_offset_.value_or(Duration::max()), *min_offset);
+    provisional_offset_ = std::min(
+        {provisional_offset_.value_or(Duration::max()), *min_offset, measure_wall_offset()});
     const Duration time =
         get_monotonic_time().time_since_epoch() + confirmed_offset.value_or(*provisional_offset_);
     confirmed_clock_.restore_state({time, time});
@@ -345,6 +348,11 @@ void ClusterClock::adopt_confirmed_time(const std::vector<Result<PeerOffsets>>& 
 void ClusterClock::record_reading(NodeId peer, const PeerOffsets& offsets) {
   peer_offsets_[peer] = offsets.wall;
   is_peer_verified_[peer] = offsets.is_verified;
+  if (needs_peer_clock_ && (offsets.confirmed || offsets.is_legacy)) {
+    const Duration offset =
+        std::min(offsets.confirmed.value_or(offsets.wall), measure_wall_offset());
+    initial_peer_offset_ = std::max(initial_peer_offset_.value_or(offset), offset);
+  }
   if (needs_peer_clock_ && !offsets.accepted.empty() &&
       (accepted_offsets_.empty() || agrees_with_local_clock(offsets.wall))) {
     accepted_offsets_ = offsets.accepted;
@@ -422,6 +430,7 @@ Task<> ClusterClock::publish_estimate() {
   // A slow local clock must not lower the stamps of the writes that other nodes coordinate.
   Duration confirmed_offset =
       confirmed_clock_.get_state().confirmed_time - get_monotonic_time().time_since_epoch();
+  if (initial_peer_offset_) confirmed_offset = std::max(confirmed_offset, *initial_peer_offset_);
   estimate_ = {.margin = margin_, .is_comparing_step = is_comparing_step_};
   if (!peer_offsets_.empty()) {
     if (needs_peer_clock_ && can_verify_local_clock()) needs_peer_clock_ = false;

@@ -95,6 +95,10 @@ class ClusterClock {
   std::optional<Duration> provisional_offset_;
   // This process has adopted the lowest confirmed time of all peers, and now ignores legacy ones.
   bool has_adopted_common_time_ = false;
+  // The highest time that a peer trusted while `needs_peer_clock_` was set, up to the wall clock.
+  // It raises the limit of logged stamps, but not get_seconds(). The confirmed time of an old disk
+  // can precede the peers' purge fences, which would refuse the replay of its new writes.
+  std::optional<Duration> initial_peer_offset_;
   bool needs_peer_clock_ = true;
   bool is_saving_ = false;
   bool is_comparing_step_ = false;

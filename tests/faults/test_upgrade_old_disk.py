@@ -1,0 +1,74 @@
+"""An upgraded node returns with a disk from before a purge round of an earlier release."""
+
+from pathlib import Path
+
+import pytest
+from cassandra import ConsistencyLevel
+from cassandra.query import SimpleStatement
+
+from faults.injection import (
+    block_links,
+    copy_data_directory,
+    list_links_between,
+    replace_data_directory,
+)
+from faults.test_upgrade import set_clock_offset
+from harness.cluster import ClusterOptions, LocalCluster, select_rows, wait_until
+from harness.load import create_records_table
+from harness.releases import run_release_cluster, use_release
+
+COPY_AGE_SECONDS = 3600
+
+
+def advance_purge_horizon(cluster: LocalCluster) -> None:
+    def attempt_round() -> bool:
+        cluster.nodes[0].run_admin_command("repair")
+        ages = [node.sum_metric("widecore_purge_horizon_age_seconds") for node in cluster.nodes]
+        return max(ages) < COPY_AGE_SECONDS / 2
+
+    for node in cluster.nodes:
+        node.wait_until_recovered()
+    wait_until(attempt_round, "the purge horizon is current")
+
+
+@pytest.mark.usefixtures("private_namespaces")
+def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", -COPY_AGE_SECONDS, monkeypatch)
+    options = ClusterOptions(3, 1, "128M", settings={"purge_margin_s": 4, "repair_interval_s": 0})
+    with run_release_cluster("0.2.0", tmp_path / "cluster", options) as cluster:
+        node, witness, down_node = cluster.nodes
+        create_records_table(cluster.open_session())
+        cluster.close_sessions()
+        advance_purge_horizon(cluster)
+        old_disk = copy_data_directory(node)
+        for member in cluster.nodes:
+            member.kill_process()
+        set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+        with use_release("0.2.0"):
+            cluster.start_all_nodes()
+        advance_purge_horizon(cluster)
+
+        def count_live_nodes() -> int:
+            return sum(member["is_up"] for member in node.run_admin_command("status")["nodes"])
+
+        down_node.kill_process()
+        node.kill_process()
+        replace_data_directory(node, old_disk)
+        cluster.start_node(node)
+        wait_until(lambda: "will be rebuilt" in node.read_log(), "the rollback is detected")
+        wait_until(lambda: count_live_nodes() == 2, "the witness is up")
+        session = cluster.open_session(node)
+        with block_links(list_links_between([node], [witness])):
+            wait_until(lambda: count_live_nodes() == 1, "the node is isolated")
+            insert = "INSERT INTO ks.records (key, value) VALUES (1, 'new')"
+            session.execute(SimpleStatement(insert, consistency_level=ConsistencyLevel.ONE))
+        cluster.close_sessions()
+        with use_release("0.2.0"):
+            cluster.start_node(down_node)
+        for member in cluster.nodes:
+            member.wait_until_recovered()
+        wait_until(lambda: count_live_nodes() == 3, "all nodes are up")
+        select = SimpleStatement("SELECT * FROM ks.records", consistency_level=ConsistencyLevel.ALL)
+        assert select_rows(cluster.open_session(node), select) == [(1, "new")]
