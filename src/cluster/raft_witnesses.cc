@@ -27,6 +27,8 @@ Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server,
     return has_enough_answers_ && unreachable_nodes_.contains(id) &&
            get_monotonic_time() >= link_deadline;
   };
+  const bool has_other_log_voter =
+      std::ranges::any_of(log_voters, [&](raft::ServerId voter) { return voter != server; });
   while (true) {
     std::set<NodeId> witnesses = list_other_voters();
     // A disk from when the node was the only voter is exposed by the nodes that joined first.
@@ -47,7 +49,16 @@ Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server,
     }
     std::erase_if(awaited_nodes_,
                   [&](NodeId id) { return !asked_nodes.contains(id) || is_up(id); });
-    if (witnesses.empty()) break;
+    if (witnesses.empty()) {
+      // After the loss of the `metadata` file, the applied state may have none of the other voters
+      // of the log. Gossip brings a later state.
+      if (!has_other_log_voter || !heard_nodes_.empty() || !lost_nodes_.empty() ||
+          !list_other_voters().empty()) {
+        break;
+      }
+      co_await sleep_for(kRetryDelay);
+      continue;
+    }
     std::set<NodeId> unapplied_voters;
     if (!awaited_nodes_.empty()) {
       for (const raft::ServerId voter : log_voters) {

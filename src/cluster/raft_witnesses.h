@@ -19,6 +19,7 @@ class RaftWitnesses {
   // After the answer of a verified voter, one behind a broken link counts as down.
   // `log_voters` is the last configuration of the local log. An election during the wait needs
   // their votes, so they are asked too, but only the answers of applied voters end the wait.
+  // If only `log_voters` has a voter other than `server`, at least one node must answer.
   Task<uint64_t> fetch_witnessed_version(raft::ServerId server,
                                          std::vector<raft::ServerId> log_voters = {});
   // The voters that are down and that fetch_witnessed_version() waits for.

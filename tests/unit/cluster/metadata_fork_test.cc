@@ -106,6 +106,37 @@ TEST_F(MetadataForkTest, RestartedVotersWaitForTheOnlyWitnessOfARollback) {
   expect_one_log_with_keyspace("acknowledged");
 }
 
+// Without its `metadata` file, node 0 starts from its Raft snapshot, which has no other node.
+TEST_F(MetadataForkTest, RolledBackFounderWithoutMetadataWaitsForItsWitness) {
+  nodes[1].machine->cut_power();
+  const auto old_disk = nodes[0].machine->get_disk().take_snapshot();
+  ASSERT_OK(create_keyspace(2, "acknowledged"));
+  for (const size_t index : {0, 2}) nodes[index].machine->cut_power();
+  nodes[0].machine->get_disk().restore_snapshot(old_disk);
+  nodes[0].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
+  TestCluster::start_node(nodes[0]);
+  cluster.simulation.run_for(1s);
+  restart_nodes({1});
+  ASSERT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  EXPECT_THAT(list_problems(1), Contains(HasSubstr("until it hears from 10.0.0.3:7000")));
+  TestCluster::start_node(nodes[2]);
+  ASSERT_OK(cluster.wait_for_start(nodes[0]));
+  cluster.simulation.run_for(15s);
+  expect_one_log_with_keyspace("acknowledged");
+}
+
+TEST_F(MetadataForkTest, FounderWithoutMetadataRestartsBesideADeadVoter) {
+  nodes[2].machine->cut_power();
+  for (const int outage_seconds : {0, 30}) {
+    cluster.simulation.run_for(10s);
+    nodes[0].machine->cut_power();
+    nodes[0].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
+    cluster.simulation.run_for(outage_seconds * 1s);
+    restart_nodes({0});
+    EXPECT_OK(create_keyspace(0, fmt::format("keyspace{}", outage_seconds)));
+  }
+}
+
 TEST_F(MetadataForkTest, VotersRestartInTurnBesideADeadOne) {
   nodes[0].machine->cut_power();
   for (const size_t index : {1, 2}) {
