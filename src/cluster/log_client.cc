@@ -302,7 +302,11 @@ Task<> LogClient::try_start_type_history(MonotonicTime deadline) {
   }
   if (!co_await apply_committed_entries(deadline) || state.schema->type_history != nullptr)
     co_return;
-  const AdmissionCommand command{.type_history_change_count = state.schema->change_count};
+  if (state.topology->epoch != topology->epoch) co_return;
+  // Level 0 has no effect in the log. It gives the leader the epoch of the checked topology.
+  const AdmissionCommand command{
+      .type_history_change_count = state.schema->change_count,
+      .confirmed_feature_level = std::pair(topology->epoch, uint16_t{0})};
   static_cast<void>(
       co_await call_leader(ProposalRequest{.command = encode_command(command)}, deadline));
 }

@@ -372,6 +372,15 @@ Task<Result<>> MembershipManager::admit_waiting_nodes() {
   const bool replaces_tokens = can_replace_tokens(replica_.get_state(), nodes);
   std::string command = co_await run_on_auxiliary_thread(
       [&] { return encode_command(plan_admission(*topology, nodes, replaces_tokens)); });
+  for (const JoinRequest& request : nodes) {
+    if (request.feature_level >= kLatestFeatureLevel) continue;
+    // An entry that is not yet applied may end the upgrade. Nothing yields before the append.
+    const Result<MetadataState> state = raft_.compute_log_end_state();
+    if (!state || state->epoch != raft_.get_server().get_log().get_last_index() ||
+        !check_admissible(request, *state)) {
+      co_return Result<>();
+    }
+  }
   if (replaces_tokens) {
     // The command must directly follow a state without tables. It is proposed without yielding.
     if (raft_.get_server().get_log().get_last_index() != replica_.get_epoch() ||

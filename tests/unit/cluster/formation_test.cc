@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/messages.h"
+#include "cluster/node_storage.h"
 #include "cluster/replica_groups.h"
 #include "cluster/transport.h"
 #include "test_cluster.h"
@@ -269,7 +270,7 @@ TEST(FormationTest, VoterWithAnOldDiskTakesANewIdWhenItsWitnessReturns) {
 }
 
 // Sends node 0 the JoinRequest of version 0.1.0.
-Result<MetadataState> request_join_as_old_version(TestCluster& cluster) {
+Result<MetadataState> request_join_as_old_version(TestCluster& cluster, bool needs_relay = false) {
   const TestNode& old_node = cluster.add_node(1);
   old_node.machine->start_process([]() -> Task<> { co_return; });
   TestNode& member = cluster.nodes[0];
@@ -281,9 +282,62 @@ Result<MetadataState> request_join_as_old_version(TestCluster& cluster) {
     request.node.address = old_node.get_address();
     request.node.core_count = 1;
     request.node.incarnation = 1;
+    request.needs_relay = needs_relay;
     co_return co_await transport.call({member.get_address()}, request, 10s);
   };
   return cluster.simulation.run_task(*old_node.machine, send_join_request);
+}
+
+Task<> remove_stored_type_history() {
+  NodeStorage storage(TestCluster::kDirectory);
+  MetadataState state = (co_await storage.load_state())->metadata.value();
+  auto schema = std::make_shared<Schema>(*state.schema);
+  schema->type_history = nullptr;
+  schema->feature_level = 0;
+  state.schema = schema;
+  CO_ASSERT_OK(co_await storage.save_metadata(state));
+}
+
+TEST(FormationTest, JoinOfAnOldVersionAndStartOfTheTypeHistoryExcludeEachOther) {
+  int admission_count = 0;
+  int history_count = 0;
+  for (Duration join_delay{}; join_delay < 1500ms; join_delay += 10ms) {
+    TestCluster cluster(1, 4, 1);
+    ASSERT_TRUE(cluster.start_all_nodes());
+    // Without a table, an admission is never appended behind an unapplied entry.
+    ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features")));
+    ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_table("features", "users")));
+    cluster.simulation.run_for(5s);
+    for (const TestNode& node : cluster.nodes) {
+      node.machine->cut_power();
+      node.machine->start_process(remove_stored_type_history);
+    }
+    cluster.simulation.run_for(1s);
+    // Node 3 runs long enough to witness the Raft state of the others, but not to confirm an
+    // upgrade.
+    for (TestNode& node : cluster.nodes) TestCluster::start_node(node);
+    cluster.simulation.run_for(500ms);
+    cluster.nodes[3].machine->cut_power();
+    for (const TestNode& node : cluster.nodes) {
+      for (const TestNode& peer : cluster.nodes) {
+        if (&peer != &node) cluster.simulation.set_link_delay(*node.machine, *peer.machine, 20ms);
+      }
+    }
+    cluster.simulation.run_for(10s);
+    TestCluster::start_node(cluster.nodes[3]);
+    cluster.simulation.run_for(join_delay);
+    const Result<MetadataState> response =
+        request_join_as_old_version(cluster, /*needs_relay=*/true);
+    cluster.simulation.run_for(5s);
+    const bool is_admitted =
+        response.has_value() || cluster.nodes[0].get_metadata().get_topology().nodes.size() == 5;
+    const bool has_history = cluster.nodes[0].get_metadata().get_schema().type_history != nullptr;
+    EXPECT_NE(is_admitted, has_history) << "join_delay=" << join_delay / 1ms << " ms";
+    if (is_admitted) ++admission_count;
+    if (has_history) ++history_count;
+  }
+  EXPECT_GT(admission_count, 0);
+  EXPECT_GT(history_count, 0);
 }
 
 TEST(FormationTest, UpgradedClusterAdmitsNoOldVersion) {
