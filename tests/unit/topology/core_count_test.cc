@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "runtime/file.h"
 #include "server/core_redistribution.h"
 #include "unit/topology/topology_fixture.h"
@@ -238,6 +240,29 @@ TEST_F(CoreCountTest, RetiredLogThatIsLostBeforeTheImportIsCopiedAgain) {
   machines_[kNode]->kill_process();
   remove_directory_durably(find_retired_directory("/core1/log/"));
   expect_rebuild(3, 2);
+}
+
+// A known issue: the import compares no positions without a readable file `log_positions`.
+TEST_F(CoreCountTest, KnownIssueRetiredLogThatIsLostWithItsPositionsRecordsNoLoss) {
+  simulation_.run_for(5s);
+  start_with_cores(4);
+  wait_for_recovery();
+  write_all_keys(2);
+  simulation_.run_for(5s);
+  start_with_cores(3);
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return !find_retired_directory("/core1/log/").empty(); }, 1min));
+  machines_[kNode]->kill_process();
+  const std::string log_directory = find_retired_directory("/core1/log/");
+  const std::string generation = log_directory.substr(0, log_directory.find("/core1/"));
+  remove_directory_durably(log_directory);
+  ASSERT_OK(simulation_.run_task(*machines_[kNode], [&]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(co_await remove_file(generation + "/log_positions"));
+    co_return co_await sync_directory(generation);
+  }));
+  start_with_cores(3);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0), "kRebuiltSpans");
 }
 
 TEST_F(CoreCountTest, CrashesAndPowerLossesRecordNoLoss) {
