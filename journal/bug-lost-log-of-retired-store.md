@@ -11,3 +11,5 @@
 **Cost.** Two more synced file replacements and one more read of the old logs for each change.
 
 **Tests.** `CoreCountTest.RetiredLogThatIsLostBeforeTheImportIsCopiedAgain`. `StoreThatIsLostDuringAnInterruptedMoveIsCopiedAgain` now syncs its removal, which the following power loss could revert.
+
+**Open.** Without a readable `log_positions`, the loss is still not recorded. No fix was tried. `CoreCountTest.KnownIssueRetiredLogThatIsLostWithItsPositionsRecordsNoLoss` is an expected failure.

@@ -186,7 +186,7 @@ A seventh independent model read the changes to existing tests from `06e4eb5` to
 
 ## Eighth review
 
-An eighth independent model read the changes to existing tests from `9e2e314e` to `5eab549b`, and two earlier ones. Nobody else has checked its corrections.
+An eighth independent model read the changes to existing tests from `9e2e314e` to `5eab549b`, and two earlier ones. The next section checks its corrections.
 
 | Change | Verdict |
 |---|---|
@@ -199,6 +199,18 @@ An eighth independent model read the changes to existing tests from `9e2e314e` t
 | Expected failures of clocks, delayed statements, restores, fences, successors, old disks, pulls and repairs became ordinary tests | Accepted. Each asserts the correct result, and the narrower bugs have new expected failures. `PullIsolationTest` allows a later copy of a part of a batch, which shows nothing new |
 | `SlowRequestsAreAttributedToTheDiskOrAPeer` (`df400d7`) | Accepted, and stricter: it only gained 20 writes and an exact count |
 | `statement_id_test.cc` since `3cfe0a8` | Accepted. No assertion became an expected failure; the new ones are new cases. An outdated Node.js value now gets exactly one `Unprepared` before the same refusal |
+
+## Review of the eighth review's corrections
+
+Another independent model compared these tests with `9e2e314e`.
+
+| Change | Verdict |
+|---|---|
+| `StoreThatIsLostDuringAnInterruptedMoveIsCopiedAgain` syncs its removal (`3304053a`) | As strict; from reading. The time of the kill and the assertions are unchanged. The following power loss could revert the removal, and then nothing had to be rebuilt |
+| `DelayedTruncationTest` (`32e7c8c2`) | As strict. Its fixture and remaining tests are identical again |
+| The three tests of `SlowClockTruncationTest` | **Less strict, and not corrected.** Their assertions are identical, but a slow clock no longer has to succeed in a keyspace that was created with a timestamp. That refusal is the cost of the fix, and has a line in the README and `DelayedKeyspaceTest.KnownIssue*` |
+| `FetchedCreationsTest` (`32e7c8c2`) | As strict. The restored test has the original steps and assertions, and waits 5 s instead of 1 s before it edits the stored state. The former expected failure now requires three refusals on two nodes |
+| `last_copies_are_discarded` has a third substitution (`52476b7c`) | The checker and the faults are unchanged, and seed 149 again failed only with the bug. But **the planted bug is larger**: it also removes a delivery check that `9e2e314e` already had, so no seed shows the loss of the quorum condition alone. Accepted, because the entry of `9e2e314e` could not compile: it assigned `Result<>` to `Result<bool>` |
 
 ## Checks that were loosened earlier
 
