@@ -61,6 +61,7 @@ void Witness::start() {
 
 Task<> Witness::run_observation_loop() {
   cluster::Epoch neighbors_epoch = 0;
+  WaitGroup saves;
   for (size_t period = 0;; ++period) {
     if (const auto metadata = context_.get_metadata(); metadata->get_epoch() != neighbors_epoch) {
       neighbors_ = list_replica_neighbors(*metadata);
@@ -94,7 +95,10 @@ Task<> Witness::run_observation_loop() {
     handover_.request_handovers(neighbors_, live_neighbors);
     co_await sleep_for(kObservationPeriod);
     // Saves the local position also if no peer was observed.
-    static_cast<void>(co_await context_.save_state());
+    if (saves.get_pending_count() != 0) continue;
+    saves.spawn(context_.save_state());
+    // A blocked save must not stop the observations, because the commit log may still sync writes.
+    co_await saves.wait_until(get_monotonic_time() + kObservationPeriod);
   }
 }
 

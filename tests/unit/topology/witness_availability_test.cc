@@ -145,6 +145,29 @@ TEST_P(UnreadableLogWitnessTest, WitnessVerifiesNoDiskUntilTheFaultEnds) {
   expect_stored_keys(kRestarted, 2);
 }
 
+// One save of the recovery state blocks, while the commit log keeps syncing until the fault.
+TEST_P(UnreadableLogWitnessTest, RollbackOfWritesDuringABlockedSaveIsDetected) {
+  start_with_data();
+  ASSERT_OK(write_partition(kHealthy, 0, make_partition(0, 1), ConsistencyLevel::all));
+  simulation_.run_for(20ms);
+  DiskOptions& disk = machines_[kFaulty]->get_disk().get_options();
+  const DiskOptions original_options = disk;
+  disk.min_latency = disk.max_latency = 1h;
+  machines_[kFaulty]->spawn_task([this]() -> Task<> {
+    co_await get_context(kFaulty).capture_position();
+    static_cast<void>(co_await get_context(kFaulty).save_state());
+  });
+  simulation_.run_for(1ms);
+  disk = original_options;
+  const std::vector<int> keys = roll_back_acknowledged_writes(kKeyCount);
+  ASSERT_FALSE(keys.empty());
+  inject_fault();
+  start_node(kRestarted);
+  recovers_within(kRestarted, 30s);
+  read_updated_keys(keys);
+  EXPECT_EQ(read_metric(kRestarted, "widecore_recovery_disk_losses_total"), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, UnreadableLogWitnessTest,
                          testing::Values(LogFault::stall, LogFault::read_errors),
                          [](const auto& test) {
