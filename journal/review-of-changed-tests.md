@@ -190,7 +190,7 @@ An eighth independent model read the changes to existing tests from `9e2e314e` t
 
 | Change | Verdict |
 |---|---|
-| The simulation wipes an old disk that has lost its backlog (`39dcf2b6`) | **Less strict, and not corrected;** from reading. Such a disk had to recover without an operator. That wait is the cost of the fix, and no check of data changed. But the condition is too wide: it holds for a node that had any disk error earlier in the seed, or that `AddressInjector` allowed to exit. A needless wait with that reason passes there. `OldDiskBacklogTest` requires that there is none |
+| The simulation wipes an old disk that has lost its backlog (`39dcf2b6`) | **Less strict;** from reading. Such a disk had to recover without an operator. That wait is the cost of the fix, and no check of data changed. The condition was also too wide: it held for a node that had any disk error earlier in the seed, or that `AddressInjector` allowed to exit. Since `7469e90c`, which had no review, it needs a disk fault of that node since the last complete recovery. `OldDiskBacklogTest` requires that there is no wait without one |
 | `last_copies_are_discarded` named a directed test (`194198ae`) | **Less strict.** 4,000 seeds passed because the substitutions left a later delivery check in force. A third one removes it, the entry uses random seeds again, and seed 149 fails only with the bug |
 | `DelayedTruncationTest` creates its keyspace without a timestamp (`722755c3`) | **Less strict.** Constant timestamps and queued statements no longer had to succeed in a keyspace that a driver has created. 20 of the 22 tests pass with the old set-up, which is restored. Only the three with a slow clock keep the new one, as `SlowClockTruncationTest`; the changelog states that refusal |
 | `StateWithoutCreationsAdmitsNoDelayedStatement` first truncates its table | It checks more, but had lost the case of a table that was only created. That is restored as a test of its own |
