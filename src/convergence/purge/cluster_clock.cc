@@ -250,6 +250,10 @@ Task<> ClusterClock::wait_for_stepped_peers() {
 Task<> ClusterClock::run_measurement_loop() {
   const Duration interval = std::min(margin_ / 2, kMaxMeasurementInterval);
   bool are_all_measured = false;
+  // A member that has joined since the last measurement can change the majority.
+  const auto needs_reading = [&](NodeId peer) {
+    return cluster_.is_node_up(peer) && !peer_offsets_.contains(peer);
+  };
   while (true) {
     // A slow disk must not delay a measurement.
     if (!is_saving_) spawn(save_state());
@@ -259,7 +263,8 @@ Task<> ClusterClock::run_measurement_loop() {
       co_await step_detected_.wait_for(kStepCheckInterval);
       is_due = get_monotonic_time() >= end_time;
       if (is_due || !are_all_measured || needs_peer_clock_ || !has_confirmed_time_ ||
-          !estimate_.is_current_offset(local_offset_) || has_uncompared_step()) {
+          !estimate_.is_current_offset(local_offset_) || has_uncompared_step() ||
+          std::ranges::any_of(select_peers(cluster_), needs_reading)) {
         const Duration offset = measure_wall_offset();
         is_comparing_step_ = has_uncompared_step() && !estimate_.is_current_offset(offset);
         are_all_measured = co_await measure_peers();

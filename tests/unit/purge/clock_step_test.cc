@@ -252,5 +252,53 @@ TEST(ConfirmedClockTest, AcceptsOnlyABackwardStepThatLasts) {
       100h);
 }
 
+// The parameter is the error of the founder's clock, in hours.
+class FounderClockTest : public testing::TestWithParam<int> {
+ protected:
+  // Returns as soon as the founder considers the second new member up.
+  void SetUp() override {
+    cluster.get_machine(0).set_clock_skew(GetParam() * 1h);
+    cluster.start_node(0);
+    ASSERT_TRUE(simulation.run_until([&] { return cluster.is_serving(0); }, 1min));
+    simulation.run_for(3s);  // The measurement loop finds no peers.
+    // All waits from the start of that loop add up to less than its interval of 30 s.
+    cluster.add_node({});
+    ASSERT_TRUE(simulation.run_until([&] { return cluster.is_serving(1); }, 8s));
+    cluster.add_node({});
+    ASSERT_TRUE(simulation.run_until(
+        [&] { return cluster.find_node_id(2) && cluster.is_up_everywhere(2); }, 8s));
+  }
+  bool is_clock_accepted(size_t node) {
+    return simulation.run_task(cluster.get_machine(node), [&] {
+      return cluster.get_node(node).get_services().purge_gate->check_local_clock().has_value();
+    });
+  }
+
+  Simulation simulation{1};
+  simulation::Settings settings{.core_counts = {1},
+                                .storage_memory_percent = 10,
+                                .max_disk_latency = 400us,
+                                .request_timeout = 1s};
+  simulation::TestCluster cluster{simulation, settings};
+};
+
+TEST_P(FounderClockTest, IsComparedWithNewMembersBeforeThePeriodicMeasurement) {
+  ASSERT_TRUE(simulation.run_until([&] { return cluster.is_serving(2); }, 8s));
+  simulation.run_for(2s);
+  EXPECT_EQ(is_clock_accepted(0), GetParam() == 0);
+  for (const size_t node : {1, 2}) EXPECT_TRUE(is_clock_accepted(node)) << node;
+}
+
+INSTANTIATE_TEST_SUITE_P(ClockErrors, FounderClockTest, testing::Values(-1, 0, 1));
+
+class WrongFounderClockTest : public FounderClockTest {};
+
+TEST_P(WrongFounderClockTest, KnownIssueIsAcceptedUntilTheNextStepCheck) {
+  const bool is_accepted = is_clock_accepted(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+}
+
+INSTANTIATE_TEST_SUITE_P(ClockErrors, WrongFounderClockTest, testing::Values(-1, 1));
+
 }  // namespace
 }  // namespace widecore::replication
