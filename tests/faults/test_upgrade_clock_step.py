@@ -24,6 +24,14 @@ def measure_unconfirmed_seconds(node: Node) -> int:
     return int(node.run_admin_command("confirm-clock")["step_seconds"])
 
 
+def count_live_members(node: Node) -> int:
+    """Returns 0 if `node` lists no members yet."""
+    try:
+        return sum(member["is_up"] for member in node.run_admin_command("status")["nodes"])
+    except (AssertionError, KeyError):
+        return 0
+
+
 def wait_for_clock_measurement(node: Node) -> None:
     """A whole measurement lies between the second and the third version of `clock_state`."""
     path = node.data_directory / "clock_state"
@@ -132,6 +140,34 @@ def test_upgrade_confirms_no_step_that_all_old_peers_trust(
         upgrade_node(cluster, node)
         wait_for_clock_measurement(node)
         seconds = measure_unconfirmed_seconds(node)
+        assert_promise(seconds > STEP_SECONDS / 2, "the step was confirmed")
+
+
+@pytest.mark.usefixtures("private_namespaces")
+@expect_failure("nodes that are upgraded together have no confirmed time until all members answer")
+def test_member_that_was_down_during_a_simultaneous_upgrade_confirms_no_step(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+    options = ClusterOptions(3, 1, "128M", settings={"purge_margin_s": 2, "repair_interval_s": 0})
+    with run_release_cluster("0.1.0", tmp_path / "cluster", options) as cluster:
+        *upgraded_nodes, returning_node = cluster.nodes
+        for node in reversed(cluster.nodes):
+            node.kill_process()
+        # The upgraded nodes may not serve until the third one returns.
+        with ThreadPoolExecutor() as executor:
+            for node in upgraded_nodes:
+                executor.submit(cluster.start_node, node)
+            wait_until(
+                lambda: all(count_live_members(node) == 2 for node in upgraded_nodes),
+                "the upgraded nodes reach each other",
+            )
+            # Without this restart, the outcome depends on which node first measures all peers.
+            for node in upgraded_nodes:
+                node.kill_process()
+        set_clock_offset(tmp_path / "clock_offset", STEP_SECONDS, monkeypatch)
+        cluster.start_all_nodes()
+        seconds = measure_unconfirmed_seconds(returning_node)
         assert_promise(seconds > STEP_SECONDS / 2, "the step was confirmed")
 
 

@@ -68,6 +68,30 @@ class WrongClockTest : public PurgeFixture {
   }
 };
 
+class FastFounderClockTest : public WrongClockTest {
+ protected:
+  void SetUp() override {
+    set_clock_error(0, 48h);
+    start_nodes();
+    step_all_clocks(0s);
+    WrongClockTest::SetUp();
+  }
+  size_t count_values_after_forward_step() {
+    write_to_all(fmt::format("{} USING TTL 43200", kInsert));
+    step_all_clocks(25h);
+    simulation.run_for(35s);
+    EXPECT_OK(run_round("a"));
+    compact_all_nodes();
+    step_all_clocks(0s);
+    return select_values("a").size();
+  }
+};
+
+TEST_F(FastFounderClockTest, KnownIssueLaterStepOfAllClocksPurgesAnUnexpiredValue) {
+  const size_t value_count = count_values_after_forward_step();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value_count, 1U), "value_count");
+}
+
 TEST_F(WrongClockTest, NodeThatStartsWithAWrongClockDatesNoWrite) {
   write_to_all(fmt::format("{} USING TIMESTAMP 1", kInsert));
   for (const Duration clock_error : {-1h, 1h}) {
