@@ -6,8 +6,8 @@
 other than the first, failed to open. Nothing was lost.
 
 **Cause**, from reading the code. In the first case the replay is complete, so the witness reports no failure, and `pull_dropped_writes` retries without a limit.
-In the second, each retry probably reads an earlier segment first, and `LogReadMonitor::record_successful_read` resets the duration of the failure.
+In the second, the node waits for the replay, as for any [unreadable log](bug-witness-cannot-read-log.md).
 
-**Open.** 655d89e0 covers only a replay whose reads block or keep failing. No further fix was attempted.
+**Open.** 655d89e0 covered only a replay whose reads block or keep failing, and that part of it was undone. No further fix was attempted.
 
 **Test.** `BlockedStartTest.KnownIssuePullWaitsForAStalledDisk`, an expected failure. The second case has none: the simulated disk cannot fail the `open` of one file.

@@ -605,7 +605,7 @@ LogSequence Store::get_durable_sequence() const {
 }
 
 std::unique_ptr<LogCursor> Store::open_log_cursor(LogSequence first_sequence) const {
-  return std::make_unique<LogCursor>(components_.log, log_read_monitor_, first_sequence);
+  return std::make_unique<LogCursor>(components_.log, first_sequence);
 }
 
 void Store::set_log_retention(LogSequence first_sequence) {

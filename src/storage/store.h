@@ -9,7 +9,6 @@
 #include "runtime/clock.h"
 #include "runtime/task.h"
 #include "storage/cache_counts.h"
-#include "storage/log/log_read_monitor.h"
 #include "storage/log_record.h"
 #include "storage/lsm/lsm_options.h"
 #include "storage/memory/allocation.h"
@@ -164,8 +163,6 @@ class Store {
   Task<> wait_until_durable(LogSequence sequence);
   // Reads the durable records from `first_sequence` on: see log/log_cursor.h.
   std::unique_ptr<LogCursor> open_log_cursor(LogSequence first_sequence) const;
-  // For how long the reads of those cursors have blocked or failed.
-  Duration get_log_read_stall_duration() const { return log_read_monitor_.get_stall_duration(); }
   // Keeps the log segments of the records from `first_sequence` on, even after their flush. The
   // setting is not durable: see StoreOptions::retains_log_at_open.
   void set_log_retention(LogSequence first_sequence);
@@ -182,7 +179,6 @@ class Store {
   explicit Store(Components& components) : components_(components) {}
 
   Components& components_;
-  mutable LogReadMonitor log_read_monitor_;
 };
 
 // Returns the distinct tokens, ascending, in the log and the SSTables under `directory`, a

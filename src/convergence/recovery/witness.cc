@@ -19,8 +19,6 @@ constexpr Duration kSaveTimeout = 200ms;
 // Peers do not wait for a witness whose log takes longer to sync. The failure detector needs as
 // long for a frozen process, and a FenceRequest times out soon after.
 constexpr Duration kLogStallTimeout = 2500ms;
-// Nor do they wait for a replay whose log reads have blocked or failed for this long.
-constexpr Duration kLogReadStallTimeout = 5s;
 constexpr Duration kFinalObservationTimeout = 300ms;
 constexpr Duration kReplayWaitTimeout = 1s;
 // Longer than the delay after which the writes of a dead coordinator are replayed.
@@ -264,17 +262,6 @@ Task<> Witness::track_log_wait(Task<> wait) {
   log_wait_start_times_.erase(entry);
 }
 
-Task<Result<>> Witness::check_log_reads() {
-  const auto evaluate = [](const RecoveryCore& core) {
-    return core.store->get_log_read_stall_duration();
-  };
-  if (std::ranges::max(co_await context_.run_on_cores(evaluate)) < kLogReadStallTimeout) {
-    co_return Result<>();
-  }
-  co_return make_error(ErrorCode::replica_failure, "the commit log has been unreadable for {} s",
-                       to_seconds(kLogReadStallTimeout));
-}
-
 Result<> Witness::check_log_progress() const {
   if (log_wait_start_times_.empty() ||
       get_monotonic_time() - *log_wait_start_times_.begin() < kLogStallTimeout) {
@@ -344,11 +331,7 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
     co_await track_log_wait(rewind_cursors(request.node));
     state.has_requested_replay = true;
   }
-  if (const Result<> replayed = co_await wait_for_restart_replay(request.node, deadline);
-      !replayed) {
-    CO_RETURN_IF_ERROR(co_await check_log_reads());
-    co_return std::unexpected(replayed.error());
-  }
+  CO_RETURN_IF_ERROR(co_await wait_for_restart_replay(request.node, deadline));
   const bool needs_pull =
       co_await holds_on_any_core(&replication::CatchUpService::has_dropped_writes, request.node);
   // Pulls need a checked disk, and the check needs space to save its result.

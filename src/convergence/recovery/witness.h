@@ -77,8 +77,6 @@ class Witness {
   Task<> track_log_wait(Task<> wait);
   // Errors: replica_failure: a wait of track_log_wait() has lasted for too long.
   Result<> check_log_progress() const;
-  // Errors: replica_failure: the log reads of a core have blocked or failed for too long.
-  Task<Result<>> check_log_reads();
 
   Task<Result<FenceResponse>> handle_startup_fence(FenceRequest request);
   Task<Result<FenceResponse>> decline_fence(NodeId peer, Error reason);

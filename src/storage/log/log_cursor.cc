@@ -10,8 +10,7 @@ Task<Result<std::optional<LogBatch>>> LogCursor::read_next_batch() {
     }
     if (!reader_ || segment_.id != location->id ||
         segment_.first_sequence != location->first_sequence) {
-      Result<File> file =
-          co_await monitor_.track_operation(open_file(location->path, OpenMode::read_only));
+      Result<File> file = co_await open_file(location->path, OpenMode::read_only);
       if (!file && file.error().code != ErrorCode::not_found)
         co_return std::unexpected(file.error());
       if (!file) {
@@ -21,10 +20,8 @@ Task<Result<std::optional<LogBatch>>> LogCursor::read_next_batch() {
       segment_ = {location->id, std::move(*file), location->first_sequence};
       reader_.emplace(segment_, location->start_offset);
     }
-    CO_ASSIGN_OR_RETURN(
-        const std::optional<LogBatch> batch,
-        co_await monitor_.track_operation(reader_->read_next_batch(location->end_offset)));
-    monitor_.record_successful_read();
+    CO_ASSIGN_OR_RETURN(const std::optional<LogBatch> batch,
+                        co_await reader_->read_next_batch(location->end_offset));
     if (has_moved(*location)) continue;
     if (!batch || batch->first_sequence >= location->end_sequence) {
       skip_to(location->end_sequence);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "storage/log/commit_log.h"
-#include "storage/log/log_read_monitor.h"
 
 namespace widecore::storage {
 
@@ -9,8 +8,8 @@ namespace widecore::storage {
 // It retains no segment by itself. Ownership: the log's core. Calls must not overlap.
 class LogCursor {
  public:
-  LogCursor(const CommitLog& log, LogReadMonitor& monitor, LogSequence first_sequence)
-      : log_(log), monitor_(monitor), next_sequence_(first_sequence) {}
+  LogCursor(const CommitLog& log, LogSequence first_sequence)
+      : log_(log), next_sequence_(first_sequence) {}
   LogCursor(const LogCursor&) = delete;
 
   // Returns the batch that holds get_next_sequence(), or the first one after it that still exists,
@@ -28,7 +27,6 @@ class LogCursor {
   void skip_to(LogSequence sequence);
 
   const CommitLog& log_;
-  LogReadMonitor& monitor_;
   LogSequence next_sequence_;
   uint64_t missing_record_count_ = 0;
   // Opened separately, because the log may recycle or remove the segment during a read.
