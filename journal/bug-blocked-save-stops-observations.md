@@ -6,7 +6,7 @@
 
 **Cause.** The observation loop awaited that save, so the witnessed position preceded the copy. The restarted peer passed the check, and at that time did not wait for the replay of an unreadable log.
 
-**Fix.** The loop waits once, for at most 1 s, for each of its saves, and starts no second one meanwhile. Cursors are still confirmed only after a save. Its only other unbounded waits are for its own cores, and those also block the fence, so the restarted peer waits.
+**Fix.** The loop waits once, for at most 1 s, for each of its saves, and starts no second one meanwhile. Cursors are still confirmed only after a save. Its waits for its own cores also block the fence, so the restarted peer waits. But the observation of a restarted peer still [waits for a stalled commit log](bug-stalled-log-stops-observations.md), which can hide a rollback.
 
 **Rejected.** Only undoing the fix for unreadable logs (it was undone later): from reading, a witness whose log stops syncing is skipped after the same outdated check.
 
