@@ -185,12 +185,14 @@ Task<> ClusterClock::reset_offsets() {
   peer_offsets_.clear();
   accepted_offsets_.clear();
   initial_peer_offset_.reset();
+  unclamped_peer_offset_.reset();
   co_await publish_estimate();
 }
 
 Task<> ClusterClock::lower_confirmed_time() {
   confirmed_clock_.limit_offset_to_wall_clock();
   initial_peer_offset_.reset();
+  unclamped_peer_offset_.reset();
   co_await publish_confirmed_time();
 }
 
@@ -354,9 +356,8 @@ void ClusterClock::record_reading(NodeId peer, const PeerOffsets& offsets) {
   peer_offsets_[peer] = offsets.wall;
   is_peer_verified_[peer] = offsets.is_verified;
   if (needs_peer_clock_ && (offsets.confirmed || offsets.is_legacy)) {
-    const Duration offset =
-        std::min(offsets.confirmed.value_or(offsets.wall), measure_wall_offset());
-    initial_peer_offset_ = std::max(initial_peer_offset_.value_or(offset), offset);
+    const Duration offset = offsets.confirmed.value_or(offsets.wall);
+    unclamped_peer_offset_ = std::max(unclamped_peer_offset_.value_or(offset), offset);
   }
   if (needs_peer_clock_ && !offsets.accepted.empty() &&
       (accepted_offsets_.empty() || agrees_with_local_clock(offsets.wall))) {
@@ -432,6 +433,10 @@ void ClusterClock::update_accepted_offsets() {
 
 Task<> ClusterClock::publish_estimate() {
   local_offset_ = measure_wall_offset();
+  if (needs_peer_clock_ && unclamped_peer_offset_) {
+    const Duration offset = std::min(*unclamped_peer_offset_, local_offset_);
+    initial_peer_offset_ = std::max(initial_peer_offset_.value_or(offset), offset);
+  }
   // A slow local clock must not lower the stamps of the writes that other nodes coordinate.
   Duration confirmed_offset =
       confirmed_clock_.get_state().confirmed_time - get_monotonic_time().time_since_epoch();

@@ -99,6 +99,8 @@ class ClusterClock {
   // It raises the limit of logged stamps, but not get_seconds(). The confirmed time of an old disk
   // can precede the peers' purge fences, which would refuse the replay of its new writes.
   std::optional<Duration> initial_peer_offset_;
+  // The same without the limit of the wall clock, which may be corrected while no peer answers.
+  std::optional<Duration> unclamped_peer_offset_;
   bool needs_peer_clock_ = true;
   bool is_saving_ = false;
   bool is_comparing_step_ = false;

@@ -735,6 +735,30 @@ TEST_P(OldDiskBacklogTest, ReplaysABacklogThatExceedsTheQuotaBeforeTheVerificati
   expect_complete_rebuild();
 }
 
+TEST_P(OldDiskBacklogTest, KeepsAWriteAfterTheCorrectionOfASlowClock) {
+  resume_rebuild();
+  // The purge fence must exceed the confirmed time of `old_disk_` until the write.
+  simulation_.run_for(200s);
+  ASSERT_OK(synchronize_ring(0));
+  machines_[2]->cut_power();
+  restore_disk(old_disk_);
+  machines_[1]->set_clock_skew(-600s);
+  restart_node(1);
+  simulation_.run_for(5s);
+  simulation_.isolate_machine(*machines_[1]);
+  simulation_.run_for(5s);
+  machines_[1]->set_clock_skew(0s);
+  simulation_.run_for(10s);
+  ASSERT_OK(write_at_level(1, "later", ConsistencyLevel::one));
+  simulation_.run_for(20s);
+  resume_rebuild();
+  EXPECT_FALSE(get_status().is_recovering());
+  for (const size_t index : {0, 1}) {
+    EXPECT_EQ(read_from_store(index, "later"), row_);
+    EXPECT_NE(read_from_store(index, "deleted"), row_);
+  }
+}
+
 TEST_P(OldDiskBacklogTest, KeepsAWriteAfterASkippedVerification) {
   restore_disk(old_disk_);
   restart_node(1);
