@@ -9,3 +9,5 @@
 **Fix.** The wall clock limits it.
 
 **Cost.** By the code, a clock that is slow during such an upgrade can delay purging until `confirm-clock`.
+
+**Test.** `test_upgrade_beside_a_down_member_adopts_no_time_of_a_fast_peer`.

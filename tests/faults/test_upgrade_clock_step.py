@@ -87,6 +87,26 @@ def test_member_that_was_down_during_the_upgrade_confirms_no_step(
 
 
 @pytest.mark.usefixtures("private_namespaces")
+def test_upgrade_beside_a_down_member_adopts_no_time_of_a_fast_peer(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+    options = ClusterOptions(3, 1, "128M", settings={"purge_margin_s": 2, "repair_interval_s": 0})
+    with run_release_cluster("0.1.0", tmp_path / "cluster", options) as cluster:
+        node, fast_node, down_node = cluster.nodes
+        fast_node.kill_process()
+        with monkeypatch.context() as patch, use_release("0.1.0"):
+            set_clock_offset(tmp_path / "fast_clock_offset", STEP_SECONDS, patch)
+            cluster.start_node(fast_node)
+        down_node.kill_process()
+        upgrade_node(cluster, node)
+        wait_for_clock_measurement(node)
+        set_clock_offset(tmp_path / "clock_offset", STEP_SECONDS, monkeypatch)
+        wait_for_clock_measurement(node)
+        assert measure_unconfirmed_seconds(node) > STEP_SECONDS / 2
+
+
+@pytest.mark.usefixtures("private_namespaces")
 @pytest.mark.parametrize("upgraded_index", [0, 3])
 def test_upgrade_spreads_no_step_that_an_old_node_trusted_at_its_join(
     upgraded_index: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
