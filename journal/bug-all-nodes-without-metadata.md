@@ -8,4 +8,4 @@
 
 **Fix.** Open; none was attempted.
 
-**Test.** None.
+**Test.** `MetadataForkTest.KnownIssueNoNodeStartsIfAllLostTheirMetadata`, an expected failure, shows the first case.

@@ -8,4 +8,4 @@
 
 **Fix.** Open; none was attempted. The peer's purge fence could also be a lower bound of the stamp limit.
 
-**Test.** None.
+**Test.** `test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down[-600]`, an expected failure.

@@ -14,6 +14,7 @@ from faults.injection import (
 )
 from faults.test_upgrade import set_clock_offset
 from harness.cluster import ClusterOptions, LocalCluster, select_rows, wait_until
+from harness.known_issues import assert_promise, expect_failure
 from harness.load import create_records_table
 from harness.releases import run_release_cluster, use_release
 
@@ -32,8 +33,12 @@ def advance_purge_horizon(cluster: LocalCluster) -> None:
 
 
 @pytest.mark.usefixtures("private_namespaces")
+@pytest.mark.parametrize(
+    "peer_offset_seconds",
+    [0, pytest.param(-600, marks=expect_failure("the peer reports a time before its purge fence"))],
+)
 def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    peer_offset_seconds: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     set_clock_offset(tmp_path / "clock_offset", -COPY_AGE_SECONDS, monkeypatch)
     options = ClusterOptions(3, 1, "128M", settings={"purge_margin_s": 4, "repair_interval_s": 0})
@@ -53,7 +58,19 @@ def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
         def count_live_nodes() -> int:
             return sum(member["is_up"] for member in node.run_admin_command("status")["nodes"])
 
+        def has_clock_offset() -> bool:
+            return "has a clock offset" in str(witness.run_admin_command("status"))
+
         down_node.kill_process()
+        if peer_offset_seconds:
+            witness.kill_process()
+            with monkeypatch.context() as patch, use_release("0.2.0"):
+                set_clock_offset(tmp_path / "peer_offset", peer_offset_seconds, patch)
+                cluster.start_node(witness)
+                witness.wait_until_recovered()
+                wait_until(has_clock_offset, "the witness reports its clock offset")
+                set_clock_offset(tmp_path / "peer_offset", 0, patch)
+            wait_until(lambda: not has_clock_offset(), "the clock of the witness is corrected")
         node.kill_process()
         replace_data_directory(node, old_disk)
         cluster.start_node(node)
@@ -71,4 +88,5 @@ def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
             member.wait_until_recovered()
         wait_until(lambda: count_live_nodes() == 3, "all nodes are up")
         select = SimpleStatement("SELECT * FROM ks.records", consistency_level=ConsistencyLevel.ALL)
-        assert select_rows(cluster.open_session(node), select) == [(1, "new")]
+        rows = select_rows(cluster.open_session(node), select)
+        assert_promise(rows == [(1, "new")], f"the read at ALL returned {rows}")

@@ -137,6 +137,15 @@ TEST_F(MetadataForkTest, FounderWithoutMetadataRestartsBesideADeadVoter) {
   }
 }
 
+TEST_F(MetadataForkTest, KnownIssueNoNodeStartsIfAllLostTheirMetadata) {
+  for (TestNode& node : nodes) {
+    node.machine->cut_power();
+    node.machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
+  }
+  for (TestNode& node : nodes) TestCluster::start_node(node);
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(cluster.wait_for_start(nodes[0])), "did not start");
+}
+
 TEST_F(MetadataForkTest, VotersRestartInTurnBesideADeadOne) {
   nodes[0].machine->cut_power();
   for (const size_t index : {1, 2}) {
