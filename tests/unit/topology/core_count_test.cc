@@ -265,6 +265,21 @@ TEST_F(CoreCountTest, KnownIssueRetiredLogThatIsLostWithItsPositionsRecordsNoLos
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0), "kRebuiltSpans");
 }
 
+// A known issue: only the generation's directory records that stores await their import.
+TEST_F(CoreCountTest, KnownIssueRemovedGenerationRecordsNoLoss) {
+  write_all_keys(2);
+  simulation_.run_for(5s);
+  start_with_cores(3);
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return find_retired_directory("/core1/log/").contains("/retired"); }, 1min));
+  machines_[kNode]->kill_process();
+  const std::string log_directory = find_retired_directory("/core1/log/");
+  remove_directory_durably(log_directory.substr(0, log_directory.find("/core1/")));
+  start_with_cores(3);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0), "kRebuiltSpans");
+}
+
 TEST_F(CoreCountTest, CrashesAndPowerLossesRecordNoLoss) {
   write_all_keys(2);
   simulation_.run_for(5s);

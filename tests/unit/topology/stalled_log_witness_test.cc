@@ -74,5 +74,34 @@ TEST_F(StalledLogWitnessTest, KnownIssueRollbackAfterARestartCausesStaleReads) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_read_count_, 0), "stale_read_count_");
 }
 
+using StalledDiskWitnessTest = SafetyFixture;
+
+// The witness checks only its last observation, and its replay of later writes is skipped.
+TEST_F(StalledDiskWitnessTest, KnownIssueRollbackOfUnobservedWritesCausesStaleReads) {
+  start_cluster({1, 1, 1});
+  write_all_keys(1);
+  simulation_.run_for(5s);
+  const auto snapshot = machines_[kRolledBack]->get_disk().take_snapshot();
+  simulation_.isolate_machine(*machines_[kIsolated]);
+  for (int key = 0; key < kUpdatedKeyCount; ++key) {
+    ASSERT_OK(write_partition(kRolledBack, key, make_partition(key, 2)));
+  }
+  simulation_.reset_connections(*machines_[kRolledBack], *machines_[kIsolated]);
+  machines_[kRolledBack]->cut_power();
+  machines_[kRolledBack]->get_disk().restore_snapshot(snapshot);
+  DiskOptions& disk = machines_[kStalled]->get_disk().get_options();
+  disk.min_latency = disk.max_latency = 1h;
+  simulation_.heal_network();
+  ASSERT_FALSE(write_partition(kStalled, kUpdatedKeyCount, make_partition(kUpdatedKeyCount, 2)));
+  start_node(kRolledBack);
+  simulation_.run_for(30s);
+  int stale_read_count = 0;
+  for (int key = 0; key < kUpdatedKeyCount; ++key) {
+    const auto partition = read_partition(kIsolated, key, ConsistencyLevel::quorum);
+    if (partition && *partition != make_partition(key, 2)) ++stale_read_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_read_count, 0), "stale_read_count");
+}
+
 }  // namespace
 }  // namespace widecore::replication
