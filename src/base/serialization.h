@@ -18,12 +18,23 @@
 
 // Lists the serialized members of a struct. A struct is stored with its size, so a later version
 // may append members: older readers skip them, and newer readers keep their defaults.
-#define WIDECORE_FIELDS(...)                          \
-  auto get_fields() { return std::tie(__VA_ARGS__); } \
-  auto get_fields() const { return std::tie(__VA_ARGS__); }
+// The functions are templates, so that only the files that call them instantiate the tuples.
+#define WIDECORE_FIELDS(...)                                           \
+  template <typename Tie = ::widecore::serialization_detail::FieldTie> \
+  auto get_fields() {                                                  \
+    return Tie::tie_fields(__VA_ARGS__);                               \
+  }                                                                    \
+  template <typename Tie = ::widecore::serialization_detail::FieldTie> \
+  auto get_fields() const {                                            \
+    return Tie::tie_fields(__VA_ARGS__);                               \
+  }
 
 namespace widecore {
 namespace serialization_detail {
+
+struct FieldTie {
+  static auto tie_fields(auto&... fields) { return std::tie(fields...); }
+};
 
 template <typename T, template <typename...> class Template>
 constexpr bool kIsInstance = false;

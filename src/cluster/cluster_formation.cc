@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "cluster/seed_resolution.h"
 #include "cluster/token_allocator.h"
+#include "model/features.h"
 
 namespace widecore::cluster {
 namespace {

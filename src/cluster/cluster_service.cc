@@ -5,12 +5,10 @@
 #include "base/assert.h"
 #include "base/checksum.h"
 #include "cluster/cluster_controller.h"
+#include "model/features.h"
 
 namespace widecore::cluster {
 namespace {
-
-// The first version whose nodes can read all that an upgraded cluster writes, by feature level.
-constexpr std::array<uint16_t, kLatestFeatureLevel + 1> kMinProtocolVersions = {2, 3, 4, 5, 6};
 
 // Runs `function` on core 0 in the class of the cluster module's own tasks.
 template <typename Function>
@@ -169,11 +167,7 @@ void ClusterService::admit_peers() {
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   metadata_changed_.notify_all();
-  if (const Schema& schema = metadata_->get_schema();
-      schema.feature_level > 0 || schema.type_history != nullptr) {
-    rpc_.set_min_protocol_version(
-        kMinProtocolVersions[std::min(schema.feature_level, kLatestFeatureLevel)]);
-  }
+  rpc_.set_min_protocol_version(get_min_protocol_version(metadata_->get_schema()));
   if (admits_peers_ && previous->get_topology().epoch != metadata_->get_topology().epoch) {
     admit_peers();
   }

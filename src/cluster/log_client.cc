@@ -1,5 +1,6 @@
 #include "cluster/log_client.h"
 
+#include "model/features.h"
 #include "model/schema_size.h"
 
 namespace widecore::cluster {

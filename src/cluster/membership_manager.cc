@@ -7,6 +7,7 @@
 #include "cluster/replica_sets.h"
 #include "cluster/token_allocator.h"
 #include "cluster/voter_policy.h"
+#include "model/features.h"
 
 namespace widecore::cluster {
 namespace {

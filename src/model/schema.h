@@ -107,11 +107,6 @@ struct KeyspaceSchema {
   WIDECORE_FIELDS(name, replication, tables, user_types)
 };
 
-// Level 1 has SSTable format 3, placeholders in read results, and cell boundaries in repair.
-// Level 2 has the requests, log entries and file formats that came with protocol version 4.
-// Levels 3 and 4 have those of protocol versions 5 and 6.
-inline constexpr uint16_t kLatestFeatureLevel = 4;
-
 // All user keyspaces. The system keyspaces are in cql/system and are not part of it.
 struct Schema {
   NameMap<std::shared_ptr<const KeyspaceSchema>> keyspaces;

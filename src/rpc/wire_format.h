@@ -9,7 +9,7 @@
 // The internode byte format, which docs/internode-protocol.md specifies.
 namespace widecore::rpc {
 
-inline constexpr uint16_t kProtocolVersion = 6;
+inline constexpr uint16_t kProtocolVersion = 7;
 inline constexpr uint16_t kFirstHostIdVersion = 3;
 inline constexpr uint16_t kMinProtocolVersion = 1;
 inline constexpr size_t kPreambleSize = 128;

@@ -1,5 +1,11 @@
 #!/usr/bin/env python3
-"""Plants each bug of planted_bugs.toml in a copy of the source and checks that it is caught."""
+"""Plants each bug of planted_bugs/*.toml in a copy of the source and checks that it is caught.
+
+An entry replaces `old` by `new` in `file`. `old` must occur exactly once; whitespace is ignored.
+Entries with one `name` are one bug. `faults`, if present, restricts the seeds to these fault kinds.
+`test`, as "PROGRAM:FILTER", names directed tests that replace the seeds, for a bug that needs a
+sequence of events which seeds do not produce.
+"""
 
 import argparse
 import os
@@ -39,7 +45,8 @@ def substitute_text(source: str, edit: dict[str, str]) -> str:
 def load_bugs(names: list[str]) -> dict[str, Bug]:
     """Returns the bugs with these names, or all."""
     bugs: dict[str, Bug] = {}
-    for edit in tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())["bug"]:
+    paths = sorted(Path(__file__).with_name("planted_bugs").glob("*.toml"))
+    for edit in (edit for path in paths for edit in tomllib.loads(path.read_text())["bug"]):
         if names and edit["name"] not in names:
             continue
         bug = bugs.setdefault(edit["name"], Bug())

@@ -5,6 +5,7 @@
 #include "cluster/node_storage.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_service.h"
+#include "model/features.h"
 #include "server/data_directory.h"
 #include "unit/backup/backup_fixture.h"
 

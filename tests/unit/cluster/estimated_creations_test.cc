@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/node_storage.h"
+#include "model/features.h"
 #include "runtime/unix_time.h"
 #include "test_cluster.h"
 

@@ -3,6 +3,7 @@
 
 #include "cluster/node_storage.h"
 #include "cluster/schema_lease.h"
+#include "model/features.h"
 #include "test_cluster.h"
 
 namespace widecore::cluster {

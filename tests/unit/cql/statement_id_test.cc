@@ -5,6 +5,7 @@
 
 #include "client/session.h"
 #include "cluster/metadata_state.h"
+#include "model/features.h"
 #include "unit/cql/query_fixture.h"
 
 namespace widecore::cql {
