@@ -130,15 +130,6 @@ Task<Result<AddressTracker::ProbeResult>> AddressTracker::probe_for_other_proces
   ProbeResult probe;
   auto peer = candidates.begin();
   for (const Result<AddressResponse>& response : co_await when_all(std::move(calls))) {
-    if (has_older_version(*peer)) {
-      co_return make_error(
-          ErrorCode::invalid_configuration,
-          "the addresses of this node cannot change from {} and {} while {} runs an "
-          "older version; upgrade all nodes first",
-          format_socket_address(get_local_node().address),
-          format_socket_address(get_local_node().client_address),
-          format_socket_address(peer->address));
-    }
     if (response && response->is_probed_node_running) {
       co_return make_error(
           ErrorCode::invalid_configuration,
@@ -155,29 +146,6 @@ Task<Result<AddressTracker::ProbeResult>> AddressTracker::probe_for_other_proces
     ++peer;
   }
   co_return probe;
-}
-
-// A member that is down now is refused by the others when it returns.
-bool AddressTracker::has_older_version(const rpc::Endpoint& peer) const {
-  return rpc_.get_peer(peer, rpc::Lane::control).get_protocol_version() < rpc::kFirstHostIdVersion;
-}
-
-Task<Result<>> AddressTracker::check_members_support_claims() {
-  if (replica_.get_address_claims().get_digest() != 0) co_return Result<>();
-  std::vector<rpc::Endpoint> peers;
-  for (const NodeInfo& node : replica_.get_topology().nodes) {
-    if (node.is_participant() && failure_detector_.is_node_up(node.id))
-      peers.push_back(node.get_endpoint());
-  }
-  co_await exchange_with_peers(peers);
-  for (const rpc::Endpoint& peer : peers) {
-    if (!has_older_version(peer)) continue;
-    co_return make_error(ErrorCode::invalid_configuration,
-                         "a new host id cannot take the address of a member while {} runs an older "
-                         "version; upgrade all nodes first",
-                         format_socket_address(peer.address));
-  }
-  co_return Result<>();
 }
 
 void AddressTracker::enforce_ownership() {
@@ -292,8 +260,7 @@ Task<> AddressTracker::run_seed_connection_loop() {
       continue;
     for (const SocketAddress& address : options_.seeds) {
       const rpc::Endpoint seed{address};
-      if (!transport_.is_local(seed) && !rpc_.get_peer(seed, rpc::Lane::control).is_connected() &&
-          !has_older_version(seed)) {
+      if (!transport_.is_local(seed) && !rpc_.get_peer(seed, rpc::Lane::control).is_connected()) {
         request_exchange(seed);
       }
     }

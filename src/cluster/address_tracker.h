@@ -54,9 +54,6 @@ class AddressTracker {
   // Exchanges claims with those of `peers` that answer soon, and returns their number.
   Task<size_t> exchange_with_peers(std::vector<rpc::Endpoint> peers);
 
-  // Errors: invalid_configuration: a member that is up knows nodes only by their addresses.
-  Task<Result<>> check_members_support_claims();
-
  private:
   struct ProbeResult {
     std::vector<rpc::Endpoint> peers;   // The processes that have answered.
@@ -66,7 +63,6 @@ class AddressTracker {
   Task<Result<ProbeResult>> probe_for_other_process();
   Task<std::set<NodeId>> list_missing_nodes(bool has_data, const std::set<NodeId>& fenced_nodes);
   Task<> publish_claim(std::vector<rpc::Endpoint> peers);
-  bool has_older_version(const rpc::Endpoint& peer) const;
   Task<Result<AddressResponse>> exchange_claims(rpc::Endpoint peer,
                                                 std::optional<NodeId> probed_node = {});
   Task<Result<AddressResponse>> answer_request(rpc::Endpoint source, AddressRequest request);

@@ -240,7 +240,6 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
   JoinRequest request{
       .node = local_node,
       .replaced_address = options_.replaced_host_id ? SocketAddress() : options_.replaced_address,
-      .supports_vectors = true,
       .has_configured_host_id = options_.host_id.has_value(),
       .replaced_host_id = options_.replaced_host_id,
       .feature_level = kLatestFeatureLevel,

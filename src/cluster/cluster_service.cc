@@ -150,7 +150,6 @@ void ClusterService::install_addresses(const Topology& topology, NodeId local_no
   directory.members.reserve(topology.nodes.size());
   for (const NodeInfo& node : topology.nodes) {
     directory.members.push_back({node.host_id, node.address, node.address_version});
-    directory.has_changed_addresses |= node.address_version != 0;
   }
   const NodeInfo& local_node = topology.nodes[local_node_id];
   if (local_node.address == rpc_.get_local_endpoint().address) {

@@ -99,16 +99,11 @@ void LogClient::start() {
         co_return make_error(ErrorCode::unsupported_version, "unknown change_index={}",
                              request.change_index);
       });
-  transport_.register_call_handler<TypeHistorySupportRequest>(
-      [](rpc::Endpoint, TypeHistorySupportRequest) -> Task<Result<std::monostate>> {
-        co_return std::monostate();
-      });
   transport_.register_call_handler<FeatureLevelRequest>(
       [](rpc::Endpoint, FeatureLevelRequest) -> Task<Result<uint16_t>> {
         co_return kLatestFeatureLevel;
       });
   spawn(SchedulingClass::system, run_registration_loop());
-  spawn(SchedulingClass::system, run_type_history_loop());
   spawn(SchedulingClass::system, run_feature_level_loop());
 }
 
@@ -116,10 +111,7 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change,
                                         const SchemaPrecondition& precondition,
                                         StatementOrigin origin) {
   origin.arrival_time = std::min(origin.arrival_time, get_monotonic_time());
-  co_await try_start_type_history(get_monotonic_time() + RaftDriver::kRequestTimeout);
-  if (defines_type_kind(change, TypeKind::vector)) {
-    CO_RETURN_IF_ERROR(co_await check_vector_support());
-  }
+  CO_RETURN_IF_ERROR(co_await start_type_history());
   const auto* truncation = std::get_if<TruncateTable>(&change);
   if (truncation != nullptr) {
     CO_RETURN_IF_ERROR(co_await removal_barrier_.check_replicas_are_up(truncation->target));
@@ -281,35 +273,15 @@ Task<> LogClient::run_registration_loop() {
   }
 }
 
-Task<> LogClient::run_type_history_loop() {
+Task<Result<>> LogClient::start_type_history() {
   const MetadataState& state = replica_.get_state();
-  while (state.schema == nullptr || state.schema->type_history == nullptr) {
-    co_await sleep_for(kUpgradeCheckInterval);
-    co_await try_start_type_history(get_monotonic_time() + options_.metadata_timeout);
+  const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
+  while (state.schema->type_history == nullptr) {
+    const AdmissionCommand command{.type_history_change_count = state.schema->change_count};
+    CO_RETURN_IF_ERROR(
+        co_await call_leader(ProposalRequest{.command = encode_command(command)}, deadline));
   }
-}
-
-Task<> LogClient::try_start_type_history(MonotonicTime deadline) {
-  const MetadataState& state = replica_.get_state();
-  if (state.schema == nullptr || state.schema->type_history != nullptr) co_return;
-  const std::shared_ptr<const Topology> topology = state.topology;
-  for (const NodeInfo& node : topology->nodes) {
-    if (!node.is_participant()) continue;
-    if (!failure_detector_.is_node_up(node.id)) co_return;
-    if (!co_await transport_.call(node.get_endpoint(), TypeHistorySupportRequest(),
-                                  RaftDriver::kRequestTimeout)) {
-      co_return;
-    }
-  }
-  if (!co_await apply_committed_entries(deadline) || state.schema->type_history != nullptr)
-    co_return;
-  if (state.topology->epoch != topology->epoch) co_return;
-  // Level 0 has no effect in the log. It gives the leader the epoch of the checked topology.
-  const AdmissionCommand command{
-      .type_history_change_count = state.schema->change_count,
-      .confirmed_feature_level = std::pair(topology->epoch, uint16_t{0})};
-  static_cast<void>(
-      co_await call_leader(ProposalRequest{.command = encode_command(command)}, deadline));
+  co_return Result<>();
 }
 
 Task<> LogClient::run_feature_level_loop() {
@@ -322,10 +294,8 @@ Task<> LogClient::run_feature_level_loop() {
 
 Task<> LogClient::try_raise_feature_level() {
   const MetadataState& state = replica_.get_state();
-  if (state.schema == nullptr || state.schema->type_history == nullptr ||
-      state.schema->feature_level >= kLatestFeatureLevel) {
-    co_return;
-  }
+  if (state.schema == nullptr || state.schema->feature_level >= kLatestFeatureLevel) co_return;
+  if (!co_await start_type_history()) co_return;
   const std::shared_ptr<const Topology> topology = state.topology;
   for (const NodeInfo& node : topology->nodes) {
     if (!node.is_participant()) continue;
@@ -338,28 +308,6 @@ Task<> LogClient::try_raise_feature_level() {
                                      std::pair(topology->epoch, kLatestFeatureLevel)};
   static_cast<void>(co_await call_leader(ProposalRequest{.command = encode_command(command)},
                                          get_monotonic_time() + options_.metadata_timeout));
-}
-
-// Vectors and the type history are new in the same version. A history shows that all nodes
-// have been upgraded.
-Task<Result<>> LogClient::check_vector_support() {
-  CO_RETURN_IF_ERROR(
-      co_await apply_committed_entries(get_monotonic_time() + options_.metadata_timeout));
-  if (replica_.get_state().schema->type_history != nullptr) co_return Result<>();
-  const auto check_support = [&](rpc::Endpoint endpoint) -> Task<Result<>> {
-    if (co_await transport_.call(endpoint, TypeHistorySupportRequest(),
-                                 RaftDriver::kRequestTimeout))
-      co_return Result<>();
-    co_return make_error(ErrorCode::invalid_argument,
-                         "vector types need an upgrade of all nodes, but {} is unreachable or runs "
-                         "an older version",
-                         format_socket_address(endpoint.address));
-  };
-  std::vector<Task<Result<>>> checks;
-  for (const NodeInfo& node : replica_.get_topology().nodes) {
-    if (node.is_participant()) checks.push_back(check_support(node.get_endpoint()));
-  }
-  co_return co_await when_all_succeed(std::move(checks));
 }
 
 Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {
@@ -460,38 +408,14 @@ Task<Result<ChangeOutcome>> LogClient::decide_or_extend(const Change& change,
                         co_await decide_change(change, deadline, check, client_timestamp));
     if (!operation || !outcome.error_code || !replica_.get_topology().transition) co_return outcome;
     if (replica_.get_topology().is_moving_data()) {
-      CO_ASSIGN_OR_RETURN(outcome, co_await decide_extension({*operation}, deadline));
+      const TopologyChange extension = ExtendTransition{*operation};
+      CO_RETURN_IF_ERROR(replica_.get_state().evaluate_change(extension, replica_.get_epoch() + 1));
+      CO_ASSIGN_OR_RETURN(outcome, co_await decide_change(extension, deadline));
       if (!outcome.error_code || replica_.get_topology().is_moving_data()) co_return outcome;
     }
     if (get_monotonic_time() + RaftDriver::kRequestTimeout >= deadline) co_return outcome;
     co_await sleep_for(kLeaderRetryDelay);
   }
-}
-
-// A node stops applying the log at an entry that it cannot decode.
-Task<Result<ChangeOutcome>> LogClient::decide_extension(ExtendTransition extension,
-                                                        MonotonicTime deadline) {
-  const TopologyChange change = std::move(extension);
-  CO_RETURN_IF_ERROR(replica_.get_state().evaluate_change(change, replica_.get_epoch() + 1));
-  const auto check_support = [&](rpc::Endpoint endpoint) -> Task<Result<>> {
-    const TopologySupportRequest request{static_cast<uint32_t>(change.index())};
-    if (co_await transport_.call(endpoint, request, RaftDriver::kRequestTimeout))
-      co_return Result<>();
-    co_return make_error(ErrorCode::invalid_configuration,
-                         "another topology change is in progress, and cannot be extended while {} "
-                         "is unreachable or runs an older version",
-                         format_socket_address(endpoint.address));
-  };
-  // Every version with a feature level can decode the entry, so nodes that are down can too.
-  const bool has_feature_level = replica_.get_state().schema->feature_level != 0;
-  std::vector<Task<Result<>>> checks;
-  for (const NodeInfo& node : replica_.get_topology().nodes) {
-    if (!node.is_participant()) continue;
-    if (has_feature_level && !failure_detector_.is_node_up(node.id)) continue;
-    checks.push_back(check_support(node.get_endpoint()));
-  }
-  CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
-  co_return co_await decide_change(change, deadline);
 }
 
 }  // namespace widecore::cluster

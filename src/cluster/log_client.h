@@ -50,15 +50,11 @@ class LogClient {
   template <typename Request>
   void register_relay_handler();
   Task<> run_registration_loop();
-  Task<> run_type_history_loop();
-  // Starts the type history anew on all nodes, if the local node has none and all can record it.
-  // The histories of all nodes are then equal, whatever changes an older version has applied.
-  Task<> try_start_type_history(MonotonicTime deadline);
+  // Starts the type history on all nodes, if the stored schema is from 0.1.0 and has none.
+  Task<Result<>> start_type_history();
   Task<> run_feature_level_loop();
   // Raises Schema::feature_level to that of this version, if all nodes support it.
   Task<> try_raise_feature_level();
-  // Errors: invalid_argument: a node may run a version that cannot interpret a vector type.
-  Task<Result<>> check_vector_support();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
   // Whether a barrier has shown that the entry `epoch` was not committed yet at `time`.
   bool is_committed_after(Epoch epoch, MonotonicTime time) const;
@@ -75,8 +71,6 @@ class LogClient {
   Task<Result<ChangeOutcome>> decide_or_extend(const Change& change, MonotonicTime deadline,
                                                ProposalCheck check = {},
                                                std::optional<int64_t> client_timestamp = {});
-  // Refuses `extension` unless every node has confirmed that its version can apply it.
-  Task<Result<ChangeOutcome>> decide_extension(ExtendTransition extension, MonotonicTime deadline);
 
   const ClusterOptions& options_;
   Transport& transport_;

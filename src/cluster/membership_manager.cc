@@ -35,19 +35,6 @@ const NodeInfo* find_replaced_node(const Topology& topology, const JoinRequest& 
                                   : nullptr;
 }
 
-bool has_vector_type(const Schema& schema) {
-  const auto contains_vector = [](const CqlType& type) {
-    return type.contains_kind(TypeKind::vector);
-  };
-  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
-    if (std::ranges::any_of(std::views::values(keyspace->user_types), contains_vector)) return true;
-    for (const auto& [table_name, table] : keyspace->tables) {
-      if (std::ranges::any_of(table->columns, contains_vector, &ColumnSchema::type)) return true;
-    }
-  }
-  return false;
-}
-
 // Groups are complete, and span the racks, if they are formed with all nodes known. So a datacenter
 // gets new tokens at each join while the cluster has no data.
 bool can_replace_tokens(const MetadataState& state, std::span<const JoinRequest> requests) {
@@ -156,13 +143,7 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request,
   if (node.core_count == 0 || node.incarnation == raft::kNoServer) {
     return refuse_node("it has no cores or no identity");
   }
-  if (!request.supports_vectors && has_vector_type(*state.schema)) {
-    return refuse_node("the schema has a vector type, which its version does not support");
-  }
   // Its connection may be from before the last upgrade.
-  if (!request.supports_vectors && state.schema->type_history != nullptr) {
-    return refuse_node("it runs version 0.1.0, and all nodes of the cluster have been upgraded");
-  }
   if (request.feature_level < state.schema->feature_level) {
     return refuse_node("it runs an older version, and all nodes of the cluster have been upgraded");
   }
@@ -225,9 +206,6 @@ Task<Result<>> MembershipManager::register_successor(const JoinRequest& request)
   const NodeInfo* predecessor = member != nullptr ? member : replaced;
   if (predecessor == nullptr || raft_.get_server().get_leader() != raft::kNoServer) {
     co_return Result<>();
-  }
-  if (member == nullptr && state.topology->find_node_by_address(request.node.address) != nullptr) {
-    CO_RETURN_IF_ERROR(co_await address_tracker_.check_members_support_claims());
   }
   successors_[predecessor->id] = request;
   successor_added_.notify_all();
@@ -316,8 +294,6 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   if (is_member()) co_return replica_.get_state();
   if (const NodeInfo* predecessor = find_predecessor(replica_.get_topology(), request)) {
     co_await fetch_address_claims(predecessor->id);
-  } else if (replica_.get_topology().find_node_by_address(node.address) != nullptr) {
-    CO_RETURN_IF_ERROR(co_await address_tracker_.check_members_support_claims());
   }
   CO_RETURN_IF_ERROR(co_await check_takeover_by_address(request));
   if (is_member()) co_return replica_.get_state();

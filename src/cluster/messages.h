@@ -146,30 +146,13 @@ struct RelayedRequest {
   WIDECORE_FIELDS(target, request, target_host_id)
 };
 
-// To any member. Succeeds if it can apply that alternative of TopologyChange.
+// From a node of 0.3.0. Succeeds if the receiver can apply that alternative of TopologyChange.
 struct TopologySupportRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(14);
   using Response = std::monostate;
 
   uint32_t change_index = 0;
   WIDECORE_FIELDS(change_index)
-};
-
-// To any member. Succeeds if its replicas refuse requests that were planned before a removal.
-struct FenceSupportRequest {
-  static constexpr rpc::Verb kVerb = make_control_verb(15);
-  using Response = std::monostate;
-
-  std::monostate unused;
-  WIDECORE_FIELDS(unused)
-};
-
-// To any member. Succeeds if it can record Schema::type_history.
-struct TypeHistorySupportRequest {
-  static constexpr rpc::Verb kVerb = make_control_verb(20);
-  using Response = std::monostate;
-
-  WIDECORE_FIELDS()
 };
 
 // To any member, which returns the greatest Schema::feature_level that it supports.
@@ -188,7 +171,7 @@ struct JoinRequest {
 
   NodeInfo node;
   std::optional<SocketAddress> replaced_address;
-  bool supports_vectors = false;        // Absent in the requests of version 0.1.0.
+  bool supports_vectors = true;         // A leader of 0.3.0 requires it.
   bool has_configured_host_id = false;  // See ClusterOptions::host_id.
   // Overrides `replaced_address`, which must be set too, so that an older leader refuses the node.
   std::optional<Uuid> replaced_host_id{};

@@ -4,18 +4,15 @@
 
 #include "base/assert.h"
 #include "base/checksum.h"
+#include "model/features.h"
 
 namespace widecore::cluster {
 namespace {
 
-constexpr uint16_t kHistoryFeatureLevel = 2;
-constexpr uint16_t kOutcomeTargetFeatureLevel = 3;
-// Below this level, a proposer may omit the timestamp that its client has sent.
-constexpr uint16_t kClientTimestampFeatureLevel = 4;
-
+// Without Feature::client_timestamps, a proposer may omit the timestamp that its client has sent.
 Creation make_creation(const MetadataState& state, const SchemaCommand& command,
                        std::optional<int64_t> apply_time) {
-  if (command.client_timestamp || state.schema->feature_level >= kClientTimestampFeatureLevel) {
+  if (command.client_timestamp || is_feature_enabled(*state.schema, Feature::client_timestamps)) {
     return {state.epoch, command.client_timestamp};
   }
   return {state.epoch, apply_time, /*is_estimate=*/apply_time.has_value()};
@@ -32,7 +29,7 @@ Result<MetadataVersion> evaluate_command(const MetadataState& state,
 Result<MetadataVersion> evaluate_command(const MetadataState& state, const SchemaCommand& command,
                                          ChangeOutcome& outcome) {
   Result<MetadataVersion> version = state.evaluate_change(command.change, state.epoch);
-  if (!version || state.schema->feature_level < kOutcomeTargetFeatureLevel) return version;
+  if (!version || !is_feature_enabled(*state.schema, Feature::outcome_targets)) return version;
   for (const ChangeOutcome& other : state.outcomes) {
     if (other.epoch > command.base_epoch && other.is_discarded_by(command.change)) {
       return make_error(
@@ -80,7 +77,7 @@ void apply_command(MetadataState& state, const AdmissionCommand& command,
       confirmed->second > state.schema->feature_level) {
     auto schema = std::make_shared<Schema>(*state.schema);
     schema->feature_level = confirmed->second;
-    if (schema->feature_level >= kHistoryFeatureLevel && state.history.segments.empty()) {
+    if (is_feature_enabled(*schema, Feature::log_history) && state.history.segments.empty()) {
       state.start_history();
     }
     state.schema = std::move(schema);

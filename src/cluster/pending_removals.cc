@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/features.h"
 #include "model/table_change.h"
 
 namespace widecore::cluster {
@@ -41,7 +42,8 @@ void collect_renamed_fields(const CqlType& old_type, const CqlType& type,
 // Version 0.2.0 records the name of a dropped column only in the type history.
 bool may_be_dropped_by_earlier_version(const Schema& schema, const QualifiedName& table,
                                        const std::string& column) {
-  if (schema.feature_level >= kFenceFeatureLevel || schema.type_history == nullptr) return false;
+  if (is_feature_enabled(schema, Feature::dropped_column_names) || schema.type_history == nullptr)
+    return false;
   const ObjectHistory* history = schema.type_history->find_object(
       {TypeHistory::ObjectKind::table, table.keyspace, table.name});
   return history != nullptr && history->columns.contains(column);
@@ -234,8 +236,6 @@ void PendingRemovals::release_tables(const Removal& redefinition) {
 }
 
 std::set<TableId> PendingRemovals::list_held_tables(const Schema& schema) const {
-  // Nodes of earlier versions hold nothing, and commit a redefinition without an available quorum.
-  if (schema.feature_level < kFenceFeatureLevel) return {};
   std::set<TableId> table_ids;
   for (const auto& [keyspace, removals] : by_keyspace) {
     for (const auto& [name, removal] : removals) {

@@ -7,9 +7,6 @@
 
 namespace widecore::cluster {
 
-// Below it, replicas refuse only the requests that precede a DROP or a TRUNCATE.
-inline constexpr uint16_t kFenceFeatureLevel = 2;
-
 // The schema changes that have ended a definition of a table: its DROP, or any change other than
 // TableChange::none.
 struct Removal {

@@ -1,6 +1,7 @@
 #include "cluster/quorum_recovery.h"
 
 #include "base/logging.h"
+#include "model/features.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::cluster {
@@ -11,8 +12,6 @@ constexpr int kEmptyEntryCount = 1000;
 constexpr TableId kMinSkippedTableIdCount = 1'000'000;
 // Column ids index arrays, so fewer are skipped.
 constexpr ColumnId kSkippedColumnIdCount = 1024;
-// Earlier versions drop LogHistory::recoveries.
-constexpr uint16_t kRecoveryHistoryFeatureLevel = 3;
 
 struct SurvivingState {
   raft::PersistentState newest_log;
@@ -52,8 +51,7 @@ std::shared_ptr<const Schema> skip_lost_ids(const Schema& old_schema) {
   // The random part separates two recoveries from one state.
   schema->next_table_id +=
       kMinSkippedTableIdCount + get_random().draw_below(kMinSkippedTableIdCount);
-  if (schema->type_history != nullptr &&
-      schema->feature_level >= TypeHistory::kRecoveryNonceFeatureLevel) {
+  if (schema->type_history != nullptr && is_feature_enabled(*schema, Feature::recovery_nonces)) {
     auto history = std::make_shared<TypeHistory>(*schema->type_history);
     history->recovery_nonce = get_random()() | 1;
     schema->type_history = std::move(history);
@@ -127,7 +125,7 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
     RETURN_IF_ERROR(state.apply_entry(
         {state.epoch + 1, term, encode_command(command), configuration, leader_nonce}));
   }
-  if (state.schema->feature_level >= kRecoveryHistoryFeatureLevel) {
+  if (is_feature_enabled(*state.schema, Feature::recovery_history)) {
     recovery.epoch = state.epoch;
     state.history.recoveries.push_back(std::move(recovery));
   }

@@ -178,19 +178,7 @@ void RaftDriver::start(bool is_incarnation_new) {
   transport_.register_call_handler<ProposalRequest>(
       [this](rpc::Endpoint, ProposalRequest request) -> Task<Result<LogUpdate>> {
         // An entry that this version cannot decode would stop the log on every node.
-        CO_ASSIGN_OR_RETURN(const Command command, deserialize<Command>(request.command));
-        // The entry would start the type history even beside a node that its proposer has not
-        // checked. Nothing yields between this comparison and the append.
-        if (const auto* admission = std::get_if<AdmissionCommand>(&command);
-            admission != nullptr && admission->type_history_change_count &&
-            admission->confirmed_feature_level) {
-          CO_RETURN_IF_ERROR(co_await confirm_read());
-          CO_ASSIGN_OR_RETURN(const MetadataState state, compute_log_end_state());
-          if (state.epoch != server_->get_log().get_last_index() ||
-              state.topology->epoch != admission->confirmed_feature_level->first) {
-            co_return replica_.make_update(request.known_epoch);
-          }
-        }
+        CO_RETURN_IF_ERROR(deserialize<Command>(request.command));
         CO_RETURN_IF_ERROR(co_await commit_command(std::move(request.command)));
         co_return replica_.make_update(request.known_epoch);
       });

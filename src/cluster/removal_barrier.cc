@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "cluster/schema_lease.h"
+#include "model/features.h"
 
 namespace widecore::cluster {
 namespace {
@@ -34,15 +35,6 @@ struct RemovalsRequest {
 Task<> sleep_before_next_poll(MonotonicTime start_time) {
   const Duration elapsed_time = get_monotonic_time() - start_time;
   co_await sleep_for(std::clamp(elapsed_time / 8, kMinPollPeriod, kPollPeriod));
-}
-
-// Whether `change`, which ends a table definition, discards data or changes what a name denotes.
-bool drops_or_renames(const SchemaChange& change) {
-  if (const auto* table = std::get_if<AlterTable>(&change)) {
-    return !table->dropped_columns.empty() || !table->renamed_columns.empty();
-  }
-  const auto* type = std::get_if<AlterType>(&change);
-  return type == nullptr || !type->renamed_fields.empty();
 }
 
 // Whether `change` only sets table options on which no request depends.
@@ -128,10 +120,6 @@ std::vector<NodeId> find_quorum_among(const std::vector<NodeId>& candidates,
 }  // namespace
 
 void RemovalBarrier::start() {
-  transport_.register_call_handler<FenceSupportRequest>(
-      [](rpc::Endpoint, FenceSupportRequest) -> Task<Result<std::monostate>> {
-        co_return std::monostate();
-      });
   transport_.register_call_handler<RemovalsRequest>(
       [this](rpc::Endpoint, RemovalsRequest) -> Task<Result<RemovalsResponse>> {
         co_return RemovalsResponse{replica_.get_state().schema->change_count,
@@ -198,16 +186,9 @@ Task<Result<>> RemovalBarrier::check_change(const SchemaChange& change) {
   // A table is also held for the placements of its earlier removals.
   PendingRemovals pending = replica_.get_removals();
   pending.record_removals({state.schema, state.topology}, *version->schema);
-  // Version 0.1.0 has no leases, and keeps the id of a prepared statement whose types have changed.
-  if (state.schema->type_history == nullptr && pending != replica_.get_removals() &&
-      drops_or_renames(change)) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "DROP, TRUNCATE and RENAME are refused until all nodes have been upgraded "
-                         "from 0.1.0, and have been up at the same time");
-  }
   if (const auto* type = std::get_if<AlterType>(&change);
       type && !type->renamed_fields.empty() &&
-      state.schema->feature_level < TypeHistory::kExtendedFeatureLevel) {
+      !is_feature_enabled(*state.schema, Feature::extended_type_history)) {
     co_return make_error(ErrorCode::invalid_argument,
                          "renaming a field is refused until all nodes have been upgraded to 0.3.0, "
                          "and have been up at the same time");
@@ -240,19 +221,16 @@ Task<Result<>> RemovalBarrier::check_change(const SchemaChange& change) {
 Task<Result<>> RemovalBarrier::check_quorums_are_up(const Removal& redefinition) {
   const std::set<NodeId> unreachable_nodes = co_await list_unreachable_nodes();
   if (unreachable_nodes.empty()) co_return Result<>();
-  co_await query_fence_support();
   const Placements placements = co_await compute_placements(redefinition);
-  const std::vector<NodeId> quorum = co_await find_unfenced_quorum(placements, [&](NodeId id) {
-    return !unreachable_nodes.contains(id) && has_fence_support(id);
-  });
+  const std::vector<NodeId> quorum = co_await find_unfenced_quorum(
+      placements, [&](NodeId id) { return !unreachable_nodes.contains(id); });
   if (quorum.empty()) co_return Result<>();
   const bool may_be_slow = std::ranges::any_of(quorum, [&](NodeId id) {
     return unreachable_nodes.contains(id) && failure_detector_.is_node_up(id);
   });
   co_return make_error(may_be_slow ? ErrorCode::not_ready : ErrorCode::unavailable,
                        "the change needs a replica in every quorum, but these replicas form one "
-                       "and are unreachable or run an older version: {}; start, upgrade or remove "
-                       "them",
+                       "and are unreachable: {}; start or remove them",
                        format_addresses(*placements.topology, quorum));
 }
 
@@ -262,7 +240,6 @@ Task<std::set<NodeId>> RemovalBarrier::list_unreachable_nodes() {
     const Result<uint16_t> level =
         co_await transport_.call(endpoint, FeatureLevelRequest(), kQueryTimeout);
     if (level) co_return;
-    // An earlier version may refuse the request.
     const ErrorCode code = level.error().code;
     if (code == ErrorCode::timeout || code == ErrorCode::connection_failed) ids.insert(id);
   };
@@ -321,16 +298,15 @@ Task<Result<>> RemovalBarrier::wait_for_removal(const Removal& removal, Monotoni
   };
   Placements placements;
   while (!is_on_all_nodes()) {
-    co_await query_fence_support();
     if (placements.topology != replica_.get_state().topology) {
       placements = co_await compute_placements(removal);
     }
     const std::vector<NodeId> quorum = co_await find_unfenced_quorum(placements, [&](NodeId id) {
-      return failure_detector_.has_schema(id, removal.change_count) && has_fence_support(id);
+      return failure_detector_.has_schema(id, removal.change_count);
     });
     if (quorum.empty()) break;
     if (get_monotonic_time() >= deadline) {
-      co_return std::unexpected(describe_timeout(quorum, removal.change_count));
+      co_return std::unexpected(describe_timeout(quorum));
     }
     co_await sleep_before_next_poll(start_time);
   }
@@ -414,29 +390,6 @@ Task<std::string> RemovalBarrier::format_replicas(const Removal& removal,
   co_return format_addresses(replica_.get_topology(), ids);
 }
 
-Task<> RemovalBarrier::query_fence_support() {
-  const auto query_node = [this](NodeId id, rpc::Endpoint endpoint) -> Task<> {
-    const Result<uint16_t> level =
-        co_await transport_.call(endpoint, FeatureLevelRequest(), kQueryTimeout);
-    if (level.value_or(0) >= kFenceFeatureLevel) nodes_with_fence_support_.insert(id);
-  };
-  const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
-  WaitGroup queries;
-  for (const NodeInfo& node : topology->nodes) {
-    if (node.state != MemberState::removed && failure_detector_.is_node_up(node.id) &&
-        !has_fence_support(node.id)) {
-      queries.spawn(query_node(node.id, node.get_endpoint()));
-    }
-    co_await yield_if_needed();
-  }
-  co_await queries.wait();
-}
-
-bool RemovalBarrier::has_fence_support(NodeId id) const {
-  return replica_.get_state().schema->feature_level >= kFenceFeatureLevel ||
-         nodes_with_fence_support_.contains(id);
-}
-
 Task<std::vector<NodeId>> RemovalBarrier::find_unfenced_quorum(const Placements& placements,
                                                                NodePredicate is_fenced) {
   std::vector<NodeId> unfenced_nodes = select_members(*placements.topology, std::not_fn(is_fenced));
@@ -450,21 +403,13 @@ Task<std::vector<NodeId>> RemovalBarrier::find_unfenced_quorum(const Placements&
   co_return std::vector<NodeId>();
 }
 
-Error RemovalBarrier::describe_timeout(std::span<const NodeId> quorum,
-                                       uint64_t change_count) const {
-  std::vector<std::string> replicas;
-  for (const NodeId id : quorum) {
-    replicas.push_back(fmt::format("{} ({})", format_replica(replica_.get_topology().nodes[id]),
-                                   failure_detector_.has_schema(id, change_count)
-                                       ? "is unreachable, or runs a version that needs all nodes "
-                                         "to confirm it"
-                                       : "has not confirmed it"));
-  }
+Error RemovalBarrier::describe_timeout(std::span<const NodeId> quorum) const {
   return {ErrorCode::timeout,
-          fmt::format("a schema change is committed, but these replicas form a quorum that could "
-                      "still use the old definition: {}; repeat the statement when they are up and "
+          fmt::format("a schema change is committed, but these replicas have not confirmed it, "
+                      "and form a quorum that could still use the old definition: {}; repeat the "
+                      "statement when they are up and "
                       "have free disk space",
-                      fmt::join(replicas, ", "))};
+                      format_addresses(replica_.get_topology(), quorum))};
 }
 
 }  // namespace widecore::cluster

@@ -24,7 +24,6 @@ class RemovalBarrier {
   // Errors: unavailable: replicas are down, so that tables would stay held, so that one of them
   //         would lack a RENAME or a default TTL, or lacks the DROP of a name that `change`
   //         creates. not_ready: only replicas that count as up lack that DROP, or do not answer.
-  //         invalid_argument: `change` is unsafe while a node may run version 0.1.0.
   Task<Result<>> check_change(const SchemaChange& change);
 
   // Waits for the pending removals of the tables that `change` names or affects, also for those
@@ -63,18 +62,14 @@ class RemovalBarrier {
   std::optional<Removal> describe_truncation(const QualifiedName& table) const;
   // Returns the addresses of the replicas for which `is_selected` holds, as one string.
   Task<std::string> format_replicas(const Removal& removal, NodePredicate is_selected);
-  // Asks the nodes that are up whether their version refuses all outdated requests.
-  Task<> query_fence_support();
-  bool has_fence_support(NodeId id) const;
   // Returns a quorum in which `is_fenced` holds for no replica, or nothing.
   static Task<std::vector<NodeId>> find_unfenced_quorum(const Placements& placements,
                                                         NodePredicate is_fenced);
-  Error describe_timeout(std::span<const NodeId> quorum, uint64_t change_count) const;
+  Error describe_timeout(std::span<const NodeId> quorum) const;
 
   Transport& transport_;
   MetadataReplica& replica_;
   FailureDetector& failure_detector_;
-  std::set<NodeId> nodes_with_fence_support_;
   std::vector<Removal> awaited_redefinitions_;  // By calls of try_release_tables().
 };
 

@@ -13,6 +13,7 @@ enum class Feature : uint8_t {
   // Release 0.3.0. Every peer supports these. They remain because a metadata log entry must have
   // the same effect in every release, and because stored data can be from before them.
   log_history = 2,
+  dropped_column_names = 2,
   normalized_keys = 2,
   outcome_targets = 3,
   recovery_history = 3,

@@ -301,17 +301,6 @@ bool discards_data(const SchemaChange& change) {
          std::holds_alternative<DropTable>(change) || std::holds_alternative<TruncateTable>(change);
 }
 
-bool defines_type_kind(const SchemaChange& change, TypeKind kind) {
-  std::span<const ColumnDefinition> definitions;
-  if (const auto* table = std::get_if<CreateTable>(&change)) definitions = table->columns;
-  if (const auto* table = std::get_if<AlterTable>(&change)) definitions = table->added_columns;
-  if (const auto* type = std::get_if<CreateType>(&change)) definitions = type->fields;
-  if (const auto* type = std::get_if<AlterType>(&change)) definitions = type->added_fields;
-  return std::ranges::any_of(definitions, [kind](const ColumnDefinition& definition) {
-    return definition.type.contains_kind(kind);
-  });
-}
-
 Result<Schema> apply_schema_change(const Schema& schema, const SchemaChange& change) {
   Schema result = schema;
   ++result.change_count;

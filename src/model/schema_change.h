@@ -116,9 +116,6 @@ using SchemaChange =
 bool has_user_type(const TableSchema& table, std::string_view type_name);
 bool has_user_type(const ColumnSchema& column, std::string_view type_name);
 
-// Whether `change` defines a column or field with a nested type of `kind`, not counting user types.
-bool defines_type_kind(const SchemaChange& change, TypeKind kind);
-
 // Returns `schema` with `change` applied. The result depends only on the arguments.
 // Errors: already_exists: the object to create exists.
 //         not_found: the object to alter, drop or truncate does not exist.

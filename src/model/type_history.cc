@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "model/features.h"
 #include "model/schema.h"
 
 namespace widecore {
@@ -64,11 +65,11 @@ void select_version(ColumnHistory& column, const CqlType& type, uint64_t recover
   add_field_names(versions.back(), type);
 }
 
-void alter_type(ColumnHistory& column, const CqlType& type, uint16_t feature_level,
+void alter_type(ColumnHistory& column, const CqlType& type, const Schema& schema,
                 uint64_t recovery_nonce) {
   TypeVersion version = column.versions[column.current_index];
   if (is_extension(version.latest_type, type) && add_field_names(version, type)) {
-    if (feature_level >= TypeHistory::kExtendedFeatureLevel &&
+    if (is_feature_enabled(schema, Feature::extended_type_history) &&
         has_renamed_field(version.latest_type, type)) {
       ++version.rename_count;
     }
@@ -101,9 +102,7 @@ NameMap<CqlType> list_column_types(const KeyspaceSchema& keyspace, ObjectKind ki
 class HistoryEditor {
  public:
   HistoryEditor(TypeHistory& history, const Schema& schema)
-      : history_(history),
-        change_count_(schema.change_count),
-        feature_level_(schema.feature_level) {}
+      : history_(history), change_count_(schema.change_count), schema_(schema) {}
 
   // A keyspace that does not exist is passed as an empty one.
   void record_keyspace(std::string_view name, const KeyspaceSchema& old_keyspace,
@@ -148,7 +147,7 @@ class HistoryEditor {
 
  private:
   void record_dropped_columns(const TableSchema& table) {
-    if (feature_level_ < TypeHistory::kExtendedFeatureLevel) return;
+    if (!is_feature_enabled(schema_, Feature::extended_type_history)) return;
     std::set<ColumnId> range_ends = {table.next_column_id};
     for (const ColumnSchema& column : table.columns) range_ends.insert(column.id);
     std::vector<TypeHistory::ColumnIdRange> ranges;
@@ -179,7 +178,7 @@ class HistoryEditor {
       // A column without a history is older than every recovery.
       select_version(column, old_type, 0);
       if (new_type != new_types.end())
-        alter_type(column, new_type->second, feature_level_, history_.recovery_nonce);
+        alter_type(column, new_type->second, schema_, history_.recovery_nonce);
     }
     for (const auto& [name, new_type] : new_types) {
       if (history_.recovery_nonce != 0 && !old_types.contains(name))
@@ -190,7 +189,7 @@ class HistoryEditor {
       if (new_type != new_types.end())
         select_version(column, new_type->second, history_.recovery_nonce);
     }
-    if (feature_level_ >= TypeHistory::kUnusedNameFeatureLevel) {
+    if (is_feature_enabled(schema_, Feature::unused_column_names)) {
       for (auto& [name, column] : object.columns) {
         if (column.unused_name_index) continue;
         const bool had_history = existing != nullptr && existing->columns.contains(name);
@@ -204,7 +203,7 @@ class HistoryEditor {
 
   TypeHistory& history_;
   const uint64_t change_count_;
-  const uint16_t feature_level_;
+  const Schema& schema_;
 };
 
 }  // namespace

@@ -32,7 +32,7 @@ struct ColumnHistory {
   uint32_t current_index = 0;
   // The version in the id of a statement that has this name only as a keyword or as the name of
   // something else. Earlier releases use `current_index` for that, so this is its last value from
-  // before kUnusedNameFeatureLevel. Unset while it is `current_index`.
+  // before Feature::unused_column_names. Unset while it is `current_index`.
   std::optional<uint32_t> unused_name_index;
   WIDECORE_FIELDS(versions, current_index, unused_name_index)
 };
@@ -54,10 +54,6 @@ struct ObjectHistory {
 
 struct TypeHistory {
   static constexpr size_t kMaxDroppedObjectCount = 1000;
-  // Below this Schema::feature_level, neither rename_count nor dropped_column_ids is recorded.
-  static constexpr uint16_t kExtendedFeatureLevel = 3;
-  static constexpr uint16_t kRecoveryNonceFeatureLevel = 4;
-  static constexpr uint16_t kUnusedNameFeatureLevel = 4;
 
   enum class ObjectKind : uint8_t { table, user_type };
   using Key = std::tuple<ObjectKind, std::string, std::string>;  // With keyspace and name.

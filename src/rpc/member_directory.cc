@@ -32,12 +32,6 @@ const Member* MemberDirectory::find_member(const SocketAddress& address) const {
 
 Result<Endpoint> MemberDirectory::identify_source(const Preamble& preamble) const {
   Endpoint source{preamble.source.address, preamble.source.core};
-  if (preamble.max_version < kFirstHostIdVersion) {
-    const Member* member = find_member(source.address);
-    if (member != nullptr && has_local_identity()) source.host_id = member->host_id;
-    RETURN_IF_ERROR(check_version(source, preamble.max_version));
-    return source;
-  }
   const PreambleIdentities& identities = preamble.identities;
   if (identities.source_host_id == Uuid()) return source;
   if (!has_local_identity()) {
@@ -62,26 +56,9 @@ Result<Endpoint> MemberDirectory::identify_source(const Preamble& preamble) cons
 
 Result<> MemberDirectory::check_acceptance(const Endpoint& target,
                                            const Acceptance& acceptance) const {
-  if (acceptance.version < kFirstHostIdVersion || target.is_anonymous()) {
-    return check_version(target, acceptance.version);
-  }
+  if (target.is_anonymous()) return {};
   if (acceptance.host_id == target.host_id && acceptance.source_host_id == local_host_id) return {};
   return make_wrong_target_error(acceptance.host_id, target.host_id);
-}
-
-Result<> MemberDirectory::check_version(const Endpoint& peer, uint16_t protocol_version) const {
-  if (protocol_version >= kFirstHostIdVersion) return {};
-  if (has_changed_addresses) {
-    return make_error(ErrorCode::unsupported_version,
-                      "{} must be upgraded: a member has changed its address, which internode "
-                      "protocol version {} does not support",
-                      format_socket_address(peer.address), protocol_version);
-  }
-  if (peer.is_anonymous() && has_local_identity() && find_member(peer.address) != nullptr) {
-    return make_error(ErrorCode::not_ready, "the node is a member, and has protocol version {}",
-                      protocol_version);
-  }
-  return {};
 }
 
 }  // namespace widecore::rpc

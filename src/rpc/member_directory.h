@@ -21,21 +21,16 @@ struct MemberDirectory {
   Uuid local_host_id;
   // Of two with the same host id or address, the later one has it.
   std::vector<Member> members;
-  // Before kFirstHostIdVersion, a node is known only by its address.
-  bool has_changed_addresses = false;
 
   bool has_local_identity() const { return local_host_id != Uuid(); }
   const Member* find_member(const Uuid& host_id) const;
   const Member* find_member(const SocketAddress& address) const;
 
   // Returns the endpoint that an authenticated inbound connection belongs to.
-  // Errors: conflict, unsupported_version. not_ready: this process has no identity.
+  // Errors: conflict. not_ready: this process has no identity.
   Result<Endpoint> identify_source(const Preamble& preamble) const;
-  // Errors: conflict, and those of check_version().
+  // Errors: conflict.
   Result<> check_acceptance(const Endpoint& target, const Acceptance& acceptance) const;
-  // Errors: unsupported_version: nothing shows that `peer` is the member that it was.
-  //         not_ready: `peer` is anonymous, but could not tell this connection from a member's.
-  Result<> check_version(const Endpoint& peer, uint16_t protocol_version) const;
 };
 
 }  // namespace widecore::rpc

@@ -48,9 +48,6 @@ void Peer::refresh_ban() {
 
 void Peer::refresh_address() {
   const MemberDirectory& directory = context_.directory;
-  if (const Result<> support = directory.check_version(endpoint_, protocol_version_); !support) {
-    close_all_connections({ErrorCode::connection_failed, support.error().message});
-  }
   if (endpoint_.is_anonymous()) return;
   if (const auto* member = directory.find_member(endpoint_.host_id))
     change_address(member->address);

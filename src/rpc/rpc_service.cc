@@ -211,7 +211,9 @@ Task<> RpcService::route_connection(AcceptedConnection connection,
 Result<> RpcService::validate_preamble(const Preamble& preamble) const {
   if (preamble.min_version > kProtocolVersion || preamble.max_version < kMinProtocolVersion) {
     return make_error(ErrorCode::unsupported_version,
-                      "internode protocol versions {} to {} were offered; {} to {} are supported",
+                      "internode protocol versions {} to {} were offered; {} to {} are supported. "
+                      "Nodes upgrade one at a time only from 0.3.0 on; stop those of an earlier "
+                      "release, and upgrade them together",
                       preamble.min_version, preamble.max_version, kMinProtocolVersion,
                       kProtocolVersion);
   }

@@ -10,15 +10,14 @@
 namespace widecore::rpc {
 
 inline constexpr uint16_t kProtocolVersion = 7;
-inline constexpr uint16_t kFirstHostIdVersion = 3;
-inline constexpr uint16_t kMinProtocolVersion = 1;
+inline constexpr uint16_t kMinProtocolVersion = 6;  // Release 0.3.0.
 inline constexpr size_t kPreambleSize = 128;
 inline constexpr size_t kFrameHeaderSize = 18;
 inline constexpr size_t kMaxPayloadSize = 128_MiB;
 
 enum class SecurityMode : uint8_t { none, secret, tls };
 
-// All zeros for an anonymous endpoint, and before kFirstHostIdVersion.
+// All zeros for an anonymous endpoint.
 struct PreambleIdentities {
   uint64_t cluster_id_hash = 0;
   Uuid source_host_id;

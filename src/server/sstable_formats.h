@@ -7,8 +7,7 @@
 
 namespace widecore::server {
 
-// Derives the format of a core's new SSTables from the metadata: the newest version that every node
-// reads, because files are streamed, and the table's `compression` option.
+// Derives the format of a core's new SSTables from each table's `compression` option.
 class SSTableFormatSelector {
  public:
   explicit SSTableFormatSelector(const cluster::ClusterService& cluster) : cluster_(&cluster) {}

@@ -70,7 +70,7 @@ inline ReadRequest read_read_request(ByteReader& reader) {
 struct ScanRequest : ScanCommand {
   SenderVersions versions;
 
-  // The versions extend the record of the command, which is all that protocol version 1 sends.
+  // The versions extend the record of the command.
   auto get_fields() {
     return std::tuple_cat(ScanCommand::get_fields(), std::tie(versions.placement, versions.schema));
   }
@@ -85,26 +85,23 @@ using CheckMask = uint64_t;
 inline constexpr size_t kMaxCheckCount = 64;
 
 struct CheckHeader {
-  // It is added to the node id if versions follow, which a replica of protocol version 1 refuses.
-  static constexpr uint64_t kHasVersions = uint64_t{std::numeric_limits<NodeId>::max()} + 1;
+  // The encoding adds it to the node id.
+  static constexpr uint64_t kNodeIdOffset = uint64_t{std::numeric_limits<NodeId>::max()} + 1;
 
   NodeId coordinator = 0;
   SenderVersions versions;
 };
 
-inline void append_check_header(ByteBuffer& output, const CheckHeader& header,
-                                uint16_t protocol_version) {
-  if (protocol_version < 2) return append_varint(output, header.coordinator);
-  append_varint(output, CheckHeader::kHasVersions + header.coordinator);
+inline void append_check_header(ByteBuffer& output, const CheckHeader& header) {
+  append_varint(output, CheckHeader::kNodeIdOffset + header.coordinator);
   append_sender_versions(output, header.versions);
 }
 
 // The caller checks reader.has_failed().
 inline CheckHeader read_check_header(ByteReader& reader) {
   const uint64_t value = reader.read_varint();
-  if (value >= 2 * CheckHeader::kHasVersions) reader.mark_failed();
-  return {static_cast<NodeId>(value),
-          value >= CheckHeader::kHasVersions ? read_sender_versions(reader) : SenderVersions()};
+  if (value / CheckHeader::kNodeIdOffset != 1) reader.mark_failed();
+  return {static_cast<NodeId>(value), read_sender_versions(reader)};
 }
 
 // A check does not depend on the key's bytes.

@@ -167,9 +167,8 @@ Task<> ReadBatcher::run_check_batch(CheckedRead first_read, ReadPlan plan) {
   co_await wait_for_phase_end();
   std::erase(open_check_batches_, &batch);
 
-  RemoteRequest request([&](ByteBuffer& output, const PlannedReplica& receiver) {
-    append_check_header(output, {plan.replicas[0].node, plan.versions},
-                        receiver.replica->peer->get_protocol_version());
+  RemoteRequest request([&](ByteBuffer& output, const PlannedReplica& /*receiver*/) {
+    append_check_header(output, {plan.replicas[0].node, plan.versions});
     for (const CheckedRead& checked : batch.reads)
       append_checked_key(output, checked.read->command.key);
   });

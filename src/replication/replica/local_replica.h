@@ -95,7 +95,7 @@ class LocalReplica final : private storage::WriteListener {
   static constexpr size_t kMaxConcurrentScanCount = 4;
 
   void limit_result_size(ReadResult& result, WallSeconds now) const {
-    if (result.partition.size() > kMaxResultBytes && gate_.allows_placeholders()) [[unlikely]] {
+    if (result.partition.size() > kMaxResultBytes) [[unlikely]] {
       result.partition = omit_largest_columns(result.partition, kMaxResultBytes, now);
     }
   }

@@ -79,12 +79,12 @@ Result<> RequestGate::check_definition(TableId table_id, const SenderVersions& v
   if (table_id >= cluster_.get_metadata()->get_schema().next_table_id) return {};
   const TableSchema* table = directory_.find_table(table_id);
   if (table == nullptr) {
-    return refuse_request(versions, fmt::format("table id {} was dropped or truncated", table_id));
+    return refuse_request(fmt::format("table id {} was dropped or truncated", table_id));
   }
   if (versions.schema != SenderVersions::kUnknown &&
       versions.schema < get_min_schema_epoch(*table)) {
-    return refuse_request(versions, fmt::format("the schema of {}.{} has changed since epoch {}",
-                                                table->keyspace, table->name, versions.schema));
+    return refuse_request(fmt::format("the schema of {}.{} has changed since epoch {}",
+                                      table->keyspace, table->name, versions.schema));
   }
   return {};
 }
@@ -95,8 +95,7 @@ Result<> RequestGate::check_write(TableId table_id, const SenderVersions& versio
   const cluster::Epoch min_version = min_placement_version_.value_or(
       get_safe_placement_version(cluster_.get_metadata()->get_topology()));
   if (versions.placement != SenderVersions::kUnknown && versions.placement < min_version) {
-    return refuse_request(versions,
-                          fmt::format("the placement of epoch {} is outdated", versions.placement));
+    return refuse_request(fmt::format("the placement of epoch {} is outdated", versions.placement));
   }
   return check_definition(table_id, versions);
 }
@@ -114,7 +113,7 @@ Result<> RequestGate::check_range(TableId table_id, Token first, Token last,
           fmt::format("the node is no replica of token {} of table id {}", token, table_id);
       // A joint quorum of the handover may need this node, so the sender must plan again.
       if (versions.placement < cluster_.get_metadata()->get_topology().placement_epoch) {
-        return refuse_request(versions, std::move(reason));
+        return refuse_request(std::move(reason));
       }
       return std::unexpected(Error{ErrorCode::not_ready, std::move(reason)});
     }
@@ -123,12 +122,9 @@ Result<> RequestGate::check_range(TableId table_id, Token first, Token last,
   }
 }
 
-std::unexpected<Error> RequestGate::refuse_request(const SenderVersions& versions,
-                                                   std::string reason) {
+std::unexpected<Error> RequestGate::refuse_request(std::string reason) {
   refused_requests_.increment();
-  // A sender of protocol version 1 does not know stale_metadata.
-  const bool has_versions = versions.placement != SenderVersions::kUnknown;
-  Error refusal{has_versions ? ErrorCode::stale_metadata : ErrorCode::not_ready, std::move(reason)};
+  Error refusal{ErrorCode::stale_metadata, std::move(reason)};
   set_stale_write_state(refusal, StaleWriteState::not_stored);
   return std::unexpected(std::move(refusal));
 }

@@ -48,11 +48,6 @@ class RequestGate {
       fetch_metadata(*replica.get_remote_endpoint());
     }
   }
-  // Whether every coordinator understands the placeholders of model/omitted_cells.h.
-  bool allows_placeholders() const {
-    const auto& metadata = cluster_.get_metadata();
-    return metadata != nullptr && metadata->get_schema().feature_level >= 1;
-  }
 
  private:
   // The sender has then chosen the table and this replica from the same metadata.
@@ -63,7 +58,7 @@ class RequestGate {
   }
   Result<> check_definition(TableId table_id, const SenderVersions& versions);
   Result<> check_range(TableId table_id, Token first, Token last, const SenderVersions& versions);
-  std::unexpected<Error> refuse_request(const SenderVersions& versions, std::string reason);
+  std::unexpected<Error> refuse_request(std::string reason);
   cluster::Epoch get_min_schema_epoch(const TableSchema& table) const;
   void record_changes(const cluster::ClusterMetadata& previous,
                       const cluster::ClusterMetadata& current);

@@ -12,20 +12,6 @@ constexpr Duration kOverloadRetryDelay = 20ms;
 // The fences of a topology change may close the connections to all replicas at once.
 constexpr int kMaxWriteRoundCount = 4;
 
-// A node of protocol version 1 ignores is_replay, so a purge fence may refuse what it coordinates.
-// Only `current_replicas` can coordinate.
-void prefer_upgraded_replicas(std::span<const NodeId> current_replicas, ReplicaPlan& plan) {
-  const auto is_upgraded = [&](const PlannedReplica& target) {
-    return std::ranges::count(current_replicas, target.node) != 0 && target.is_live &&
-           target.group != Quorum::kNoGroup && !target.replica->is_local() &&
-           target.replica->peer->get_protocol_version() > 1;
-  };
-  if (std::ranges::none_of(plan.replicas, is_upgraded)) return;
-  for (PlannedReplica& target : plan.replicas) {
-    if (!is_upgraded(target)) target.group = Quorum::kNoGroup;
-  }
-}
-
 // Removes the target that has answered `round` from those that `plan` yields. Returns whether a
 // live one remains.
 bool exclude_answering_replica(const ReadRound& round, const ReplicaPlan& targets,
@@ -74,7 +60,6 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
   }
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(planner_.plan_request(replica_map, key, options, operation, plan));
-  if (options.is_replay) prefer_upgraded_replicas(replica_map.get_replicas(key.token), plan);
 
   size_t send_count = 0;
   RemoteRequest request([&](ByteBuffer& output, const PlannedReplica& /*receiver*/) {

@@ -19,8 +19,6 @@ constexpr Duration kOverloadResendDelay = 4ms;
 constexpr Duration kEvictionPeriod = 1s;
 // Each attempt waits for about the time by which a slow disk may delay new metadata.
 constexpr int kMaxFetchAttemptCount = 10;
-// Nodes of earlier versions may lack the handler of LeaseRequest.
-constexpr uint16_t kLeaseProtocolVersion = 3;
 
 struct LeaseRequest {
   static constexpr rpc::Verb kVerb = kSchemaLeaseVerb;
@@ -153,10 +151,6 @@ class SchemaLeases::Renewal {
     } else if (error.code == ErrorCode::connection_failed && !replica.peer->is_backing_off() &&
                query.reconnect_count++ < max_reconnect_count_) {
       send_query(query);
-    } else if (error.code == ErrorCode::not_ready &&
-               replica.peer->get_protocol_version() < kLeaseProtocolVersion) {
-      // Such a replica does not count as refusing outdated requests either.
-      record_answer(query);
     } else {
       record_failure(query, error);
     }

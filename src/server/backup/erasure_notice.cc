@@ -62,7 +62,6 @@ void register_erasure_handler(Node& node) {
 Task<Result<>> announce_erasure(Node& node) {
   CoreServices& services = node.get_services();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
-  if (metadata->get_schema().feature_level < 4) co_return Result<>();
   const std::set<NodeId> neighbors = convergence::list_replica_neighbors(*metadata);
   std::vector<Task<Result<>>> notices;
   for (const cluster::NodeInfo& peer : metadata->get_nodes()) {

@@ -13,7 +13,7 @@ class Node;
 void register_erasure_handler(Node& node);
 
 // Makes the nodes that share a range with this one flush their logs, and makes all nodes merge the
-// SSTables that they stream from now on. It does nothing until all nodes are upgraded.
+// SSTables that they stream from now on.
 // Errors: those of the call to a node that shares a range. not_ready: this node is copying data.
 Task<Result<>> announce_erasure(Node& node);
 

@@ -26,7 +26,6 @@ using PendingLosses = std::map<TableId, std::map<NodeId, TokenSpans>>;
 constexpr RecordFormat kFormat{"WCRESTOR", 4};
 constexpr Duration kQueryTimeout = 10s;
 constexpr size_t kPeerCopyCount = 4;
-constexpr uint16_t kPendingLossProtocolVersion = 6;
 
 struct ReceiptQuery {
   static constexpr rpc::Verb kVerb{242, rpc::Lane::bulk, SchedulingClass::scan};
@@ -192,13 +191,8 @@ Task<Result<Receipts>> fetch_receipts_and_losses(CoreServices& services, cluster
   const rpc::Endpoint peer = node.get_endpoint();
   const Result<PermanentLosses> response = co_await services.rpc->call(
       peer, PendingLossQuery{.includes_shared_spans = true}, get_monotonic_time() + kQueryTimeout);
-  if (response) {
-    add_pending_losses(pending_losses, node.id, *response);
-  } else if (response.error().code == ErrorCode::timeout ||
-             services.rpc->get_peer(peer, rpc::Lane::bulk).get_protocol_version() >=
-                 kPendingLossProtocolVersion) {
-    co_return std::unexpected(response.error());
-  }
+  CO_RETURN_IF_ERROR(response);
+  add_pending_losses(pending_losses, node.id, *response);
   CO_RETURN_IF_ERROR(co_await fetch_losses(services, peer, losses));
   co_return co_await services.rpc->call(peer, ReceiptQuery(), get_monotonic_time() + kQueryTimeout);
 }

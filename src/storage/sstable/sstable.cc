@@ -88,7 +88,7 @@ Task<Result<std::shared_ptr<SSTable>>> SSTable::open_at_path(SSTableContext& con
   }
   Result<SSTableIndex> index = SSTableIndex::decode_from(*encoded);
   if (!index) co_return make_error(index.error().code, "{}: {}", path, index.error().message);
-  context.record_stored_format(index->table_id, {index->format_version, index->compression});
+  context.record_stored_format(index->table_id, {.compression = index->compression});
   co_return std::make_shared<SSTable>(context, descriptor, std::move(file), std::move(*index),
                                       ResidentCopy(context.resident_budget));
 }

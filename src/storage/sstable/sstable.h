@@ -18,10 +18,9 @@ namespace widecore::storage {
 
 class SSTable;
 
-// The default is what every release reads.
 struct SSTableFormat {
-  uint32_t version = 1;
-  Compression compression = Compression::none;  // Any other needs version 3.
+  uint32_t version = SSTableIndex::kLatestFormatVersion;  // Only tests of the readers select 3.
+  Compression compression = Compression::none;
 
   auto operator<=>(const SSTableFormat&) const = default;
 };

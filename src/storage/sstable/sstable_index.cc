@@ -211,14 +211,6 @@ Bytes SSTableIndex::get_string(uint32_t index) const {
   return {string_bytes.data() + start, string_ends[index] - start};
 }
 
-void SSTableIndex::convert_to_version_1() {
-  format_version = 1;
-  purge_statistics.value_buckets = std::vector<PurgeBucket>();
-  purge_statistics.column_sizes = std::vector<ColumnSize>();
-  max_timestamps = std::vector<Timestamp>();
-  max_purge_times = std::vector<WallSeconds>();
-}
-
 absl::InlinedVector<Bytes, 8> SSTableIndex::encode_parts(ByteBuffer& header) const {
   header.assign(kMagic);
   append_little_endian(header, format_version);

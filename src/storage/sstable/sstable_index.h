@@ -128,8 +128,6 @@ struct SSTableIndex {
   uint32_t append_string(Bytes bytes);
   Bytes get_string(uint32_t index) const;
 
-  // Discards what format version 1 cannot store.
-  void convert_to_version_1();
   // Returns the consecutive parts of the encoding. They point into this object and into `header`.
   absl::InlinedVector<Bytes, 8> encode_parts(ByteBuffer& header) const;
   // `encoded` must have passed its checksum. Errors: corruption, unsupported_version.

@@ -380,7 +380,6 @@ Task<Result<>> SSTableWriter::append_index() {
   index_.max_timestamps.shrink_to_fit();
   co_await set_capacity(index_.max_purge_times, index_.max_purge_times.size());
   co_await set_capacity(index_.block_max_timestamps, index_.block_max_timestamps.size());
-  if (index_.format_version == 1) index_.convert_to_version_1();
 
   start_checksum();
   ByteBuffer header;

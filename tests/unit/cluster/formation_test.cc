@@ -4,6 +4,7 @@
 #include "cluster/node_storage.h"
 #include "cluster/replica_groups.h"
 #include "cluster/transport.h"
+#include "model/features.h"
 #include "test_cluster.h"
 
 namespace widecore::cluster {
@@ -269,7 +270,7 @@ TEST(FormationTest, VoterWithAnOldDiskTakesANewIdWhenItsWitnessReturns) {
   expect_node_votes(cluster, node);
 }
 
-// Sends node 0 the JoinRequest of version 0.1.0.
+// Sends node 0 the JoinRequest of the previous release.
 Result<MetadataState> request_join_as_old_version(TestCluster& cluster, bool needs_relay = false) {
   const TestNode& old_node = cluster.add_node(1);
   old_node.machine->start_process([]() -> Task<> { co_return; });
@@ -282,25 +283,25 @@ Result<MetadataState> request_join_as_old_version(TestCluster& cluster, bool nee
     request.node.address = old_node.get_address();
     request.node.core_count = 1;
     request.node.incarnation = 1;
+    request.feature_level = kLatestFeatureLevel - 1;
     request.needs_relay = needs_relay;
     co_return co_await transport.call({member.get_address()}, request, 10s);
   };
   return cluster.simulation.run_task(*old_node.machine, send_join_request);
 }
 
-Task<> remove_stored_type_history() {
+Task<> lower_stored_feature_level() {
   NodeStorage storage(TestCluster::kDirectory);
   MetadataState state = (co_await storage.load_state())->metadata.value();
   auto schema = std::make_shared<Schema>(*state.schema);
-  schema->type_history = nullptr;
-  schema->feature_level = 0;
+  schema->feature_level = kLatestFeatureLevel - 1;
   state.schema = schema;
   CO_ASSERT_OK(co_await storage.save_metadata(state));
 }
 
-TEST(FormationTest, JoinOfAnOldVersionAndStartOfTheTypeHistoryExcludeEachOther) {
+TEST(FormationTest, JoinOfAnOldVersionAndNewFeatureLevelExcludeEachOther) {
   int admission_count = 0;
-  int history_count = 0;
+  int upgrade_count = 0;
   for (Duration join_delay{}; join_delay < 1500ms; join_delay += 10ms) {
     TestCluster cluster(1, 4, 1);
     ASSERT_TRUE(cluster.start_all_nodes());
@@ -310,7 +311,7 @@ TEST(FormationTest, JoinOfAnOldVersionAndStartOfTheTypeHistoryExcludeEachOther) 
     cluster.simulation.run_for(5s);
     for (const TestNode& node : cluster.nodes) {
       node.machine->cut_power();
-      node.machine->start_process(remove_stored_type_history);
+      node.machine->start_process(lower_stored_feature_level);
     }
     cluster.simulation.run_for(1s);
     // Node 3 runs long enough to witness the Raft state of the others, but not to confirm an
@@ -331,13 +332,14 @@ TEST(FormationTest, JoinOfAnOldVersionAndStartOfTheTypeHistoryExcludeEachOther) 
     cluster.simulation.run_for(5s);
     const bool is_admitted =
         response.has_value() || cluster.nodes[0].get_metadata().get_topology().nodes.size() == 5;
-    const bool has_history = cluster.nodes[0].get_metadata().get_schema().type_history != nullptr;
-    EXPECT_NE(is_admitted, has_history) << "join_delay=" << join_delay / 1ms << " ms";
+    const bool is_upgraded =
+        cluster.nodes[0].get_metadata().get_schema().feature_level == kLatestFeatureLevel;
+    EXPECT_NE(is_admitted, is_upgraded) << "join_delay=" << join_delay / 1ms << " ms";
     if (is_admitted) ++admission_count;
-    if (has_history) ++history_count;
+    if (is_upgraded) ++upgrade_count;
   }
   EXPECT_GT(admission_count, 0);
-  EXPECT_GT(history_count, 0);
+  EXPECT_GT(upgrade_count, 0);
 }
 
 TEST(FormationTest, UpgradedClusterAdmitsNoOldVersion) {
@@ -345,7 +347,7 @@ TEST(FormationTest, UpgradedClusterAdmitsNoOldVersion) {
   ASSERT_TRUE(cluster.start_all_nodes());
   const Result<MetadataState> state = request_join_as_old_version(cluster);
   ASSERT_EQ(get_error_code(state), ErrorCode::invalid_configuration);
-  EXPECT_THAT(state.error().message, testing::HasSubstr("it runs version 0.1.0"));
+  EXPECT_THAT(state.error().message, testing::HasSubstr("it runs an older version"));
 }
 
 TEST(FormationTest, UpgradedClusterRejectsConnectionsOfAnOldVersion) {
@@ -356,7 +358,7 @@ TEST(FormationTest, UpgradedClusterRejectsConnectionsOfAnOldVersion) {
   const std::string reply =
       cluster.simulation.run_task(*old_node.machine, [&]() -> Task<std::string> {
         Socket socket((co_await connect_to(cluster.nodes[0].get_address())).value());
-        rpc::append_preamble(socket.get_output(), {.max_version = 1,
+        rpc::append_preamble(socket.get_output(), {.max_version = rpc::kMinProtocolVersion,
                                                    .cluster_name_hash = compute_hash("test"),
                                                    .source = {old_node.get_address()}});
         co_await socket.wait_for_input(1, get_monotonic_time() + 1s);

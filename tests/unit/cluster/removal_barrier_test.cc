@@ -3,7 +3,6 @@
 
 #include "cluster/node_storage.h"
 #include "cluster/schema_lease.h"
-#include "model/features.h"
 #include "test_cluster.h"
 
 namespace widecore::cluster {
@@ -409,42 +408,6 @@ TEST_F(RemovalBarrierTest, KnownIssueTableIsHeldUntilTheRemovalOfItsReplicaEnds)
         AdvanceTransition{get_node(0).get_metadata().get_topology().transition->stage_epoch}));
   }
   EXPECT_TRUE(wait_for_release());
-}
-
-TEST_F(RemovalBarrierTest, DropIsRefusedWhileANodeMayRunTheFirstRelease) {
-  start_cluster(3);
-  cluster_->simulation.run_for(1s);
-  for (const TestNode& node : cluster_->nodes) {
-    node.machine->cut_power();
-    node.machine->start_process([]() -> Task<> {
-      NodeStorage storage(TestCluster::kDirectory);
-      MetadataState state = (co_await storage.load_state())->metadata.value();
-      auto schema = std::make_shared<Schema>(*state.schema);
-      schema->type_history = nullptr;
-      schema->feature_level = 0;
-      state.schema = schema;
-      CO_ASSERT_OK(co_await storage.save_metadata(state));
-    });
-  }
-  cluster_->simulation.run_for(1s);
-  // Node 2 runs long enough to witness the Raft state of the others, but not to confirm an upgrade.
-  for (TestNode& node : cluster_->nodes) TestCluster::start_node(node);
-  cluster_->simulation.run_for(500ms);
-  get_node(2).machine->cut_power();
-  EXPECT_EQ(get_error_code(change_schema(DropTable{kTable})), ErrorCode::invalid_argument);
-  EXPECT_EQ(get_error_code(change_schema(make_column_drop())), ErrorCode::invalid_argument);
-  EXPECT_OK(change_schema(make_redefinition()));
-  const QualifiedName type_name{kTable.keyspace, "point"};
-  ASSERT_OK(change_schema(CreateType{type_name, {{"x", CqlType{TypeKind::bigint}}}}));
-  const AlterType rename{.target = type_name, .renamed_fields = {{"x", "y"}}};
-  EXPECT_EQ(get_error_code(change_schema(rename)), ErrorCode::invalid_argument);
-  restart_nodes({&get_node(2)});
-  ASSERT_TRUE(cluster_->start_all_nodes());
-  EXPECT_OK(change_schema(DropTable{kTable}));
-  ASSERT_TRUE(cluster_->wait_until(
-      [&] { return get_node(0).get_metadata().get_schema().feature_level == kLatestFeatureLevel; },
-      30s));
-  EXPECT_OK(change_schema(rename));
 }
 
 }  // namespace

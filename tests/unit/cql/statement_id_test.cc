@@ -141,12 +141,12 @@ TEST_F(StatementIdTest, UpgradeKeepsAnIdThatAKeywordHasChanged) {
       schema = std::move(next);
     }
   };
-  schema.feature_level = TypeHistory::kUnusedNameFeatureLevel - 1;
+  schema.feature_level = std::to_underlying(Feature::unused_column_names) - 1;
   const std::string first_id = compute_id();
   change_type(TypeKind::text);
   const std::string id = compute_id();
   ASSERT_NE(id, first_id);
-  schema.feature_level = TypeHistory::kUnusedNameFeatureLevel;
+  schema.feature_level = std::to_underlying(Feature::unused_column_names);
   EXPECT_EQ(compute_id(), id);
   for (const TypeKind kind : {TypeKind::blob, TypeKind::int32}) {
     change_type(kind);

@@ -64,11 +64,10 @@ class RequestGateTest : public testing::Test {
           get_monotonic_time() + 1s);
     });
   }
-  ErrorCode check_key(uint16_t protocol_version) {
+  ErrorCode check_key() {
     ByteBuffer request;
-    append_check_header(
-        request, {cluster.get_node_id(2), {cluster.get_replica_map().get_version(), planned_epoch}},
-        protocol_version);
+    append_check_header(request, {cluster.get_node_id(2),
+                                  {cluster.get_replica_map().get_version(), planned_epoch}});
     append_checked_key(request, make_partition_key(kKey));
     const Result<ByteBuffer> response = call_replica(kCheckVerb, std::move(request));
     return response ? ErrorCode::internal : response.error().code;
@@ -95,7 +94,7 @@ TEST_F(RequestGateTest, RefusesRequestsForATruncatedTable) {
 TEST_F(RequestGateTest, RefusesRequestsThatPrecedeADroppedColumn) {
   change_schema_during_pause(AlterTable{.target = kTable, .dropped_columns = {"score"}});
   EXPECT_EQ(run_requests(), all_stale);
-  EXPECT_EQ(check_key(rpc::kProtocolVersion), ErrorCode::stale_metadata);
+  EXPECT_EQ(check_key(), ErrorCode::stale_metadata);
   planned_epoch = get_epoch(2);
   EXPECT_EQ(run_requests(), std::vector<std::optional<ErrorCode>>(3));
 }
@@ -105,7 +104,7 @@ TEST_F(RequestGateTest, RestartedReplicaStillRefuses) {
   cluster.get_machine(1).kill_process();
   cluster.start_node(1);
   cluster.wait_until_ready();
-  EXPECT_EQ(check_key(rpc::kProtocolVersion), ErrorCode::stale_metadata);
+  EXPECT_EQ(check_key(), ErrorCode::stale_metadata);
 }
 
 TEST_F(RequestGateTest, RefusesRequestsThatPrecedeAnAddedColumn) {
@@ -128,12 +127,12 @@ TEST_F(RequestGateTest, CompatibleChangeRefusesNothing) {
   }
 }
 
-TEST_F(RequestGateTest, RefusesADroppedTableInTermsOfProtocolVersion1) {
+TEST_F(RequestGateTest, RefusesADroppedTable) {
   change_schema(DropTable{kTable});
-  EXPECT_EQ(check_key(1), ErrorCode::not_ready);
+  EXPECT_EQ(check_key(), ErrorCode::stale_metadata);
   ByteBuffer write;
   append_replicated_write(write, {{make_partition_key(kKey), kRow}});
-  EXPECT_EQ(call_replica(kWriteVerb, std::move(write)).error().code, ErrorCode::not_ready);
+  EXPECT_EQ(call_replica(kWriteVerb, std::move(write)).error().code, ErrorCode::stale_metadata);
 }
 
 }  // namespace

@@ -101,19 +101,5 @@ TEST_F(HostIdTest, OnlyOneCopyOfAMemberIsAccepted) {
   EXPECT_EQ(processes[0].sources.size(), 2);
 }
 
-TEST(MemberDirectoryTest, KnowsAnOlderVersionByItsAddressUntilAMemberMoves) {
-  const SocketAddress address{make_ipv4_address(10, 0, 0, 2), 7000};
-  MemberDirectory directory{1, make_host_id(1), {{make_host_id(2), address}}};
-  const Preamble preamble{.max_version = kFirstHostIdVersion - 1, .source = {address}};
-  const Endpoint target{address, 0, make_host_id(2)};
-  EXPECT_EQ(directory.identify_source(preamble).value(), target);
-  EXPECT_OK(directory.check_acceptance(target, {preamble.max_version}));
-  EXPECT_EQ(get_error_code(directory.check_acceptance(target, {})), ErrorCode::conflict);
-  directory.has_changed_addresses = true;
-  EXPECT_EQ(get_error_code(directory.identify_source(preamble)), ErrorCode::unsupported_version);
-  EXPECT_EQ(get_error_code(directory.check_acceptance(target, {preamble.max_version})),
-            ErrorCode::unsupported_version);
-}
-
 }  // namespace
 }  // namespace widecore::rpc

@@ -620,18 +620,6 @@ TEST_F(MembershipTest, WriteSurvivesManyFencesDuringATransition) {
   write_all_keys(2);
 }
 
-TEST_F(MembershipTest, TransitionIsNotExtendedWhileANodeRunsAnOlderVersion) {
-  start_with_data(5);
-  slow_down_disks();
-  run_on_node(1, 0, [](auto& node) {
-    node.rpc->replace_raw_handler(cluster::TopologySupportRequest::kVerb, {});
-  });
-  ASSERT_OK(start_change(0, cluster::DecommissionNode{get_node_id(4)}));
-  const Result<> refusal = start_change(0, cluster::DecommissionNode{get_node_id(3)});
-  ASSERT_FALSE(refusal);
-  EXPECT_THAT(refusal.error().message, HasSubstr("runs an older version"));
-}
-
 TEST_F(MembershipTest, ComparisonAfterAJoinIsPacedAndOldReplicasCheckEachOther) {
   configuration_.repair_bytes_per_second = {32_KiB};
   start_with_data(3);
