@@ -24,6 +24,7 @@ COMPONENT_ORDERS = {
         "store_options",
         "flusher",
         "retained_blocks",
+        "partition_snapshot",
         "read_path",
         "cache_warmer",
         "store",

@@ -51,6 +51,57 @@ DeletedRange find_unflushed_deletion(const PartitionVersions& versions, Position
 
 }  // namespace
 
+class ReadPath::Snapshot final : public PartitionSnapshot {
+ public:
+  Snapshot(ReadPath& path, const PartitionKey& key, LostSpanPolicy policy)
+      : path_(path),
+        key_bytes_(key.bytes),
+        key_(path.cache_.hash_key({key.table_id, key.token, key_bytes_})),
+        policy_(policy),
+        sstables_(path.tree_.get_snapshot(key.table_id)),
+        frozen_versions_(path.memtables_.freeze_versions(key)),
+        write_count_(path.get_write_count(key_.hash)),
+        removal_count_(path.removal_count_) {
+    for (const auto& version : frozen_versions_) versions_.add_version(version->get_partition());
+  }
+
+  PartitionKey get_key() const override { return key_.key; }
+
+  Task<Result<>> read_slice(const ReadCommand& command, ReadResult& result) const override {
+    WIDECORE_ASSERT(command.key == key_.key, "token={} is not that of the snapshot's partition",
+                    command.key.token);
+    // An ordinary read uses and fills the row cache.
+    if (!command.bypass_cache && is_current()) {
+      CO_RETURN_IF_ERROR(co_await path_.read_partition(command, result, policy_));
+      if (is_current()) co_return {};
+    }
+    if (path_.heap_gate_.is_closed()) co_await path_.heap_gate_.wait_until_open();
+    const HeapGate::Operation operation(path_.heap_gate_);
+    PartitionReader reader;
+    if (!command.bypass_cache) reader.enable_dead_ranges();
+    CO_RETURN_IF_ERROR(co_await reader.open_partition(sstables_, key_.key, command.slice, policy_));
+    co_return co_await path_.merge_partition(
+        command, &versions_, reader.has_partition() ? &reader : nullptr, removal_count_, result);
+  }
+
+ private:
+  bool is_current() const {
+    return path_.get_write_count(key_.hash) == write_count_ &&
+           path_.removal_count_ == removal_count_ &&
+           path_.tree_.get_snapshot(key_.key.table_id) == sstables_;
+  }
+
+  ReadPath& path_;
+  const std::string key_bytes_;
+  const HashedKey key_;
+  const LostSpanPolicy policy_;
+  const TableSnapshot sstables_;
+  const FrozenVersions frozen_versions_;
+  PartitionVersions versions_;
+  const uint32_t write_count_;
+  const uint64_t removal_count_;
+};
+
 ReadPath::ReadPath(RowCache& cache, MemtableSet& memtables, const LsmTree& tree)
     : cache_(cache),
       memtables_(memtables),
@@ -154,7 +205,7 @@ Task<Result<>> ReadPath::load_partition(const ReadCommand& command, Slice prefet
                                                   command, pin, reader, removal_count, result));
     if (is_served) co_return {};
   }
-  co_return co_await merge_partition(command, pin, reader.has_partition() ? &reader : nullptr,
+  co_return co_await merge_partition(command, &pin, reader.has_partition() ? &reader : nullptr,
                                      removal_count, result);
 }
 
@@ -182,7 +233,7 @@ Task<Result<bool>> ReadPath::read_from_group_heads(const ReadCommand& command,
   heads_command.bypass_cache = true;
   ReadResult contents;
   CO_RETURN_IF_ERROR(
-      co_await merge_partition(heads_command, pin, &reader, removal_count, contents));
+      co_await merge_partition(heads_command, &pin, &reader, removal_count, contents));
   const bool is_valid = heads.accept_heads(contents);
   if (removal_count == removal_count_) {
     cache_.insert_heads(cache_.hash_key(command.key), heads, contents.partition);
@@ -191,12 +242,19 @@ Task<Result<bool>> ReadPath::read_from_group_heads(const ReadCommand& command,
   co_return is_valid;
 }
 
-Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
+Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, UnflushedSource unflushed,
                                          PartitionReader* reader, uint64_t removal_count,
                                          ReadResult& result) {
   const HashedKey key = cache_.hash_key(command.key);
   const bool is_reversed = command.slice.is_reversed;
-  const auto uses_cache = [&] { return !command.bypass_cache && removal_count == removal_count_; };
+  const bool is_current = std::holds_alternative<const MemtableSet::Pin*>(unflushed);
+  const auto collect_versions = [&] {
+    return is_current ? std::get<const MemtableSet::Pin*>(unflushed)->collect_versions(command.key)
+                      : *std::get<const PartitionVersions*>(unflushed);
+  };
+  const auto uses_cache = [&] {
+    return is_current && !command.bypass_cache && removal_count == removal_count_;
+  };
   // After the first repetition, blocks from disk are retained and the task suspends only to get
   // another one, so that constant writes cannot starve the read. They are retained after their
   // merge with the memtables, which removes deleted rows.
@@ -207,7 +265,8 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
   ByteBuffer merged_entries;
   while (true) {
     const uint32_t write_count = get_write_count(key.hash);
-    const PartitionVersions versions = pin.collect_versions(command.key);
+    const auto is_outdated = [&] { return is_current && get_write_count(key.hash) != write_count; };
+    const PartitionVersions versions = collect_versions();
     versions.merge_headers(reader ? reader->get_header() : PartitionHeader(), encoded_header);
     const PartitionHeader header = parse_partition(encoded_header).header;
     if (reader != nullptr && header.tombstone) reader->omit_covered_versions(header.tombstone);
@@ -238,13 +297,12 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
       std::optional<BlockView> stored;
       if (retained_blocks) stored = retained_blocks->find_block(point);
       const bool reads_sstables = !stored && reader != nullptr;
-      if (reads_sstables && follows_deletion && get_write_count(key.hash) == write_count)
-          [[unlikely]] {
+      if (reads_sstables && follows_deletion && !is_outdated()) [[unlikely]] {
         const PositionRange needed = builder.get_needed_range();
         CO_RETURN_IF_ERROR(
             reader->omit_deleted_blocks(needed, find_unflushed_deletion(versions, needed, point)));
-        if (++deleted_block_count > kMaxBlockingDeletedBlockCount && memtables_.is_full() &&
-            memtables_.get_flushed_sequence() != flushed_sequence) {
+        if (++deleted_block_count > kMaxBlockingDeletedBlockCount && is_current &&
+            memtables_.is_full() && memtables_.get_flushed_sequence() != flushed_sequence) {
           co_return make_error(ErrorCode::overloaded,
                                "writes wait for a read that has passed {} blocks of deleted rows; "
                                "compaction removes them",
@@ -258,8 +316,7 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
         stored = {block.entries, block.range};
         if (retained_blocks) {
           retained_blocks->add_block(
-              pin.collect_versions(command.key)
-                  .merge_blocks(*stored, point, header.tombstone, merged_entries),
+              collect_versions().merge_blocks(*stored, point, header.tombstone, merged_entries),
               point);
         }
       }
@@ -273,6 +330,18 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, const Memta
     }
     if (!retained_blocks) retained_blocks = std::make_unique<RetainedBlocks>();
   }
+}
+
+// The versions that snapshots still share with memtables may add up to the memtables' capacity.
+Result<std::unique_ptr<PartitionSnapshot>> ReadPath::open_snapshot(const PartitionKey& key,
+                                                                   LostSpanPolicy policy) {
+  const size_t budget_bytes = memtables_.get_capacity_bytes();
+  if (memtables_.get_frozen_bytes() >= budget_bytes) {
+    return make_error(ErrorCode::overloaded,
+                      "partition snapshots retain {} bytes, and their budget is {} bytes",
+                      memtables_.get_frozen_bytes(), budget_bytes);
+  }
+  return std::make_unique<Snapshot>(*this, key, policy);
 }
 
 Task<Result<ScanResult>> ReadPath::scan_partitions(const ScanCommand& command,
@@ -310,7 +379,7 @@ Task<Result<ScanResult>> ReadPath::scan_partitions(const ScanCommand& command,
     read.slice.row_limit = std::min<size_t>(read.slice.row_limit, command.row_limit - row_count);
     ReadResult& result = partition.result;
     CO_RETURN_IF_ERROR(co_await merge_partition(
-        read, pin, is_stored ? &scanner.get_reader() : nullptr, removal_count_, result));
+        read, &pin, is_stored ? &scanner.get_reader() : nullptr, removal_count_, result));
 
     row_count += std::max<size_t>(result.live_row_count,
                                   has_live_static_cell(result.partition, command.now));

@@ -3,12 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <variant>
 
 #include "runtime/heap_pressure.h"
 #include "storage/cache_counts.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/memory/memtable_set.h"
 #include "storage/memory/row_cache.h"
+#include "storage/partition_snapshot.h"
 
 namespace widecore::storage {
 
@@ -29,6 +31,8 @@ class ReadPath {
   Task<Result<>> read_partition(const ReadCommand& command, ReadResult& result,
                                 LostSpanPolicy policy);
   Task<Result<ScanResult>> scan_partitions(const ScanCommand& command, LostSpanPolicy policy);
+  Result<std::unique_ptr<PartitionSnapshot>> open_snapshot(const PartitionKey& key,
+                                                           LostSpanPolicy policy);
 
   // Must be called whenever a mutation of the key with `key_hash` is applied to the memtables.
   void record_write(uint64_t key_hash) { ++get_write_count(key_hash); }
@@ -46,6 +50,10 @@ class ReadPath {
   }
 
  private:
+  class Snapshot;
+  // The unflushed data of a merge: the current one, or that of a Snapshot.
+  using UnflushedSource = std::variant<const MemtableSet::Pin*, const PartitionVersions*>;
+
   void evict_dead_rows(const ReadCommand& command, const ReadResult& result);
   void record_hit(TableId table_id) {
     hit_count_.increment();
@@ -70,7 +78,7 @@ class ReadPath {
                                            ReadResult& result);
   // `reader` is open at the partition, or null if no SSTable has it. `removal_count` is from the
   // time of its snapshot.
-  Task<Result<>> merge_partition(const ReadCommand& command, const MemtableSet::Pin& pin,
+  Task<Result<>> merge_partition(const ReadCommand& command, UnflushedSource unflushed,
                                  PartitionReader* reader, uint64_t removal_count,
                                  ReadResult& result);
 

@@ -345,6 +345,9 @@ void Store::Components::register_metrics() {
   };
   register_size("widecore_memtable_bytes", "Memory of the memtables.",
                 [this] { return memtables.get_memory_bytes(); });
+  register_size("widecore_partition_snapshot_bytes",
+                "Memory that reads and repairs of large partitions retain outside the memtables.",
+                [this] { return memtables.get_frozen_bytes(); });
   register_size("widecore_cache_bytes", "Memory of the row cache.",
                 [this] { return cache.get_memory_bytes(); });
   register_size("widecore_cache_unused_bytes", "Free memory in the pages of the row cache.",
@@ -471,6 +474,13 @@ Task<Result<>> Store::read_partition(const ReadCommand& command, ReadResult& res
   }
   select_from_partition(command, {}, result);
   co_return {};
+}
+
+Result<std::unique_ptr<PartitionSnapshot>> Store::open_partition_snapshot(const PartitionKey& key,
+                                                                          LostSpanPolicy policy) {
+  components_.assert_ownership(key.token);
+  RETURN_IF_ERROR(components_.check_data_is_complete(policy));
+  return components_.read_path.open_snapshot(key, policy);
 }
 
 Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command, LostSpanPolicy policy) {

@@ -19,6 +19,7 @@ namespace widecore::storage {
 
 class LogCursor;
 class LsmTree;
+class PartitionSnapshot;
 struct FileBatch;
 
 struct StoreStatistics {
@@ -99,6 +100,10 @@ class Store {
   // LostSpanPolicy::ignore requires command.bypass_cache.
   Task<Result<>> read_partition(const ReadCommand& command, ReadResult& result,
                                 LostSpanPolicy policy = LostSpanPolicy::fail);
+  // Returns the partition's present state, with every durable write, for a read in several steps.
+  // Errors: corruption. overloaded: other snapshots have used up their memory budget.
+  Result<std::unique_ptr<PartitionSnapshot>> open_partition_snapshot(
+      const PartitionKey& key, LostSpanPolicy policy = LostSpanPolicy::fail);
   // Reads this core's partitions without the cache, and includes every write that was durable at
   // the start. `command` must stay valid. Errors: io_error, corruption.
   Task<Result<ScanResult>> scan_partitions(const ScanCommand& command,

@@ -83,6 +83,16 @@ BlockList::Slot BlockList::create_block(BlockView contents, bool is_used) {
           static_cast<uint32_t>(size), is_used};
 }
 
+BlockList BlockList::copy_blocks() const {
+  BlockList copy(source_);
+  copy.slots_.reserve(slots_.size());
+  for (const Slot& slot : slots_) {
+    copy.slots_.push_back(
+        copy.create_block({slot.block->get_entries(), slot.block->get_range()}, slot.is_used));
+  }
+  return copy;
+}
+
 size_t BlockList::insert_split_blocks(size_t index, BlockView contents, bool is_used) {
   absl::InlinedVector<Slot, 8> parts;
   split_block(contents.entries, contents.range, kTargetBlockSize,

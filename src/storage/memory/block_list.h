@@ -34,6 +34,8 @@ class BlockList {
 
   explicit BlockList(AllocationSource source = {}) : source_(source) {}
 
+  BlockList copy_blocks() const;
+
   // If `point` lies in a gap, adds the part of `block` in that gap, split as needed. The range of
   // `block` must include `point`.
   void fill_gap(BlockView block, ReadPoint point = {});

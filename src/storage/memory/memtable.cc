@@ -11,6 +11,8 @@ constexpr size_t kMaxBlocksPerVersion = 1024;
 // A write is merged with the key's earlier versions if it would exceed either limit.
 constexpr size_t kMaxVersionCount = 6;
 constexpr size_t kMaxUnmergedSize = 4_KiB;
+// A smaller version is copied within a time slice. Freezing it would fragment a busy partition.
+constexpr size_t kMinSharedVersionSize = 256_KiB;
 // How many slots ahead an iteration loads partitions, and how much of each.
 constexpr size_t kPrefetchDistance = 16;
 constexpr size_t kPrefetchSize = 256;
@@ -18,6 +20,13 @@ constexpr size_t kPrefetchSize = 256;
 constexpr size_t kDirectoryBytesPerLeaf = 48;
 
 uint16_t get_tag(Token token) { return static_cast<uint16_t>(token); }
+
+PackedPartition* copy_version(const PackedPartition& version) {
+  const bool has_blocks = version.get_blocks() != nullptr;
+  BlockList blocks = has_blocks ? version.get_blocks()->copy_blocks() : BlockList();
+  return PackedPartition::create<PackedPartition>(version.get_key(), version.get_contents(),
+                                                  has_blocks ? &blocks : nullptr, {});
+}
 
 }  // namespace
 
@@ -121,7 +130,34 @@ Memtable::Slot Memtable::create_version(const PartitionKey& key, Bytes partition
 void Memtable::destroy_version(Slot slot) {
   if (slot.is_in_arena) return;
   memory_bytes_ -= slot.get_partition().get_memory_bytes();
+  if (const auto frozen = find_frozen_version(slot.get_partition())) [[unlikely]] {
+    return frozen->take_ownership();
+  }
   PackedPartition::destroy(&slot.get_partition());
+}
+
+std::shared_ptr<FrozenVersion> Memtable::find_frozen_version(const PackedPartition& version) const {
+  const auto entry = frozen_versions_.find(&version);
+  return entry == frozen_versions_.end() ? nullptr : entry->second.lock();
+}
+
+void Memtable::freeze_versions(const PartitionKey& key, size_t& owned_bytes,
+                               FrozenVersions& frozen) {
+  std::erase_if(frozen_versions_, [](const auto& entry) { return entry.second.expired(); });
+  PartitionVersions versions;
+  collect_versions(key, versions);
+  for (const PackedPartition* version : versions.get_versions()) {
+    std::shared_ptr<FrozenVersion> frozen_version = find_frozen_version(*version);
+    if (version->get_memory_bytes() < kMinSharedVersionSize) {
+      frozen_version = std::make_shared<FrozenVersion>(*copy_version(*version), owned_bytes);
+      frozen_version->take_ownership();
+    } else if (frozen_version == nullptr) {
+      frozen_version =
+          std::make_shared<FrozenVersion>(*const_cast<PackedPartition*>(version), owned_bytes);
+      frozen_versions_[version] = frozen_version;
+    }
+    frozen.push_back(std::move(frozen_version));
+  }
 }
 
 bool Memtable::try_consolidate(Leaf& leaf, const Mutation& mutation, size_t version_limit) {
@@ -135,7 +171,8 @@ bool Memtable::try_consolidate(Leaf& leaf, const Mutation& mutation, size_t vers
   const auto excluded = std::ranges::remove_if(versions, [&](const Slot* slot) {
     return slot->get_partition().get_key().bytes != mutation.key.bytes ||
            slot->get_partition().get_block_count() >= kMaxBlocksPerVersion ||
-           slot->get_partition().is_merge_expensive(mutation.partition);
+           slot->get_partition().is_merge_expensive(mutation.partition) ||
+           find_frozen_version(slot->get_partition()) != nullptr;
   });
   versions.erase(excluded.begin(), excluded.end());
   if (versions.size() < version_limit) return false;

@@ -6,6 +6,7 @@
 
 #include "model/mutation.h"
 #include "storage/data_item.h"
+#include "storage/memory/frozen_version.h"
 #include "storage/memory/partition_versions.h"
 
 namespace widecore::storage {
@@ -30,6 +31,9 @@ class Memtable {
   void apply_mutation(const Mutation& mutation);
 
   void collect_versions(const PartitionKey& key, PartitionVersions& versions) const;
+  // Appends the versions of `key` to `frozen`. A small one is copied. A large one is shared, and
+  // takes no writes meanwhile. For `owned_bytes`, see FrozenVersion.
+  void freeze_versions(const PartitionKey& key, size_t& owned_bytes, FrozenVersions& frozen);
   // Returns the least timestamp of the whole memtable if it has `key`, or else kMaxTimestamp.
   Timestamp find_min_timestamp(const PartitionKey& key) const;
   // Returns the least key that is greater than `key`.
@@ -83,6 +87,8 @@ class Memtable {
 
   Slot create_version(const PartitionKey& key, Bytes partition, bool may_use_arena);
   void destroy_version(Slot slot);
+  // Returns null unless `version` is shared.
+  std::shared_ptr<FrozenVersion> find_frozen_version(const PackedPartition& version) const;
   Leaf& insert_leaf(Table& table, size_t index, Token first_token);
   // Returns the half that takes insertions of `token`.
   Leaf& split_leaf(Table& table, size_t index, Token token);
@@ -92,6 +98,7 @@ class Memtable {
 
   std::map<TableId, Table> tables_;
   Arena arena_;
+  std::map<const PackedPartition*, std::weak_ptr<FrozenVersion>> frozen_versions_;
   size_t memory_bytes_ = 0;  // Outside of the arena.
   Timestamp min_timestamp_ = kMaxTimestamp;
   ByteBuffer merged_changes_;

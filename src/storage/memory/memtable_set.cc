@@ -71,6 +71,14 @@ Timestamp MemtableSet::find_min_timestamp(const PartitionKey& key) const {
   return timestamp;
 }
 
+FrozenVersions MemtableSet::freeze_versions(const PartitionKey& key) {
+  FrozenVersions versions;
+  for (size_t index = flushed_count_; index < generations_.size(); ++index) {
+    generations_[index].memtable.freeze_versions(key, frozen_bytes_, versions);
+  }
+  return versions;
+}
+
 const MemtableSet::Generation* MemtableSet::find_flush_candidate() const {
   const Generation* generation = &generations_[flushed_count_];
   return generation == active_ ? nullptr : generation;

@@ -50,6 +50,10 @@ class MemtableSet {
   void prefetch_unflushed(const PartitionKey& key) const;
   // Returns a lower bound of the timestamps in the unflushed data of `key`, or kMaxTimestamp.
   Timestamp find_min_timestamp(const PartitionKey& key) const;
+  // Returns the unflushed data of `key`, in a form that neither writes nor flushes change.
+  FrozenVersions freeze_versions(const PartitionKey& key);
+  // The memory of the frozen versions that get_memory_bytes() does not include.
+  size_t get_frozen_bytes() const { return frozen_bytes_; }
 
   // Returns the oldest sealed memtable, or null.
   const Generation* find_flush_candidate() const;
@@ -75,6 +79,7 @@ class MemtableSet {
   uint64_t oldest_number_ = 0;
   size_t flushed_count_ = 0;
   size_t sealed_bytes_ = 0;  // Of all but the active memtable.
+  size_t frozen_bytes_ = 0;
   LogSequence sealed_sequence_;
   LogSequence flushed_sequence_;
   ConditionVariable state_change_;
