@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "base/checksum.h"
+#include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_controller.h"
 #include "model/features.h"
 
@@ -32,7 +33,8 @@ std::set<Uuid> list_inactive_hosts(const Topology& topology) {
 
 }  // namespace
 
-ClusterService::ClusterService(rpc::RpcService& rpc, ClusterOptions options) : rpc_(rpc) {
+ClusterService::ClusterService(rpc::RpcService& rpc, ClusterOptions options)
+    : rpc_(rpc), clock_gate_(std::make_unique<ClockGate>()) {
   rpc_.ban_all_hosts();  // The first metadata tells which nodes are active.
   if (get_core_id() == 0) {
     owned_controller_ = std::make_unique<ClusterController>(rpc, std::move(options));

@@ -21,6 +21,7 @@ struct LogHistory;
 
 namespace widecore::cluster {
 
+class ClockGate;
 class ClusterController;
 class StartProgress;
 
@@ -54,6 +55,9 @@ class ClusterService {
 
   // The current snapshot. Copy the pointer to use it after a suspension.
   const std::shared_ptr<const ClusterMetadata>& get_metadata() const { return metadata_; }
+
+  // Whether this core may assign timestamps. ClockService updates it.
+  ClockGate& get_clock_gate() const { return *clock_gate_; }
 
   bool has_announced_stop(NodeId id) const { return statuses_[id].has_announced_stop; }
   // The local node is always up, and any other that is not a participant is down.
@@ -156,6 +160,7 @@ class ClusterService {
   void refresh_status(NodeId id);
 
   rpc::RpcService& rpc_;
+  const std::unique_ptr<ClockGate> clock_gate_;
   std::unique_ptr<ClusterController> owned_controller_;  // On core 0 only.
   ClusterController* controller_ = nullptr;              // Core 0's; used only there.
   std::shared_ptr<const ClusterMetadata> metadata_;

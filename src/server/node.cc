@@ -6,6 +6,7 @@
 
 #include "base/assert.h"
 #include "base/logging.h"
+#include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_scheduler.h"
 #include "convergence/purge/purge_service.h"
@@ -285,6 +286,7 @@ Task<Result<>> Node::start() {
     replication::publish_preferred_spans(*get_services().cluster, *get_services().store);
   });
   co_await get_services().purge->start_service();
+  co_await get_services().clock->start_service();
   register_erasure_handler(*this);
   CO_RETURN_IF_ERROR(co_await join_ring());
   restore_ledger_ = std::make_unique<RestoreLedger>(*this);
@@ -342,12 +344,13 @@ Task<Result<>> Node::create_replica_services() {
     services.rpc =
         std::make_unique<rpc::RpcService>(make_rpc_options(configuration_, *services.security));
     services.cluster = std::make_unique<cluster::ClusterService>(*services.rpc, cluster_options);
-    services.purge_gate = std::make_unique<convergence::PurgeGate>();
+    services.purge_gate =
+        std::make_unique<convergence::PurgeGate>(services.cluster->get_clock_gate().get_estimate());
     services.store->set_purge_horizon(std::bind_front(
         &convergence::PurgeGate::get_compaction_horizon, services.purge_gate.get()));
     storage::SSTableContext& sstables = services.store->get_tree().get_context();
     sstables.get_cleanup_rule =
-        std::bind_front(&convergence::PurgeGate::get_cleanup_rule, services.purge_gate.get());
+        std::bind_front(&convergence::PurgeGate::get_compaction_rule, services.purge_gate.get());
     sstables.select_format = SSTableFormatSelector(*services.cluster);
     services.recovery_gate = std::make_unique<convergence::RecoveryGate>(*services.purge_gate);
     services.coordinator = std::make_unique<replication::Coordinator>(
@@ -378,12 +381,15 @@ Task<Result<>> Node::create_purge_service() {
         {core.purge_gate.get(), core.cluster.get(), core.coordinator.get(), core.store.get()});
   }
   CoreServices& services = get_services();
+  services.clock = std::make_unique<cluster::ClockService>(
+      *services.rpc, collect_services(&CoreServices::cluster),
+      get_clock_state_path(configuration_.data_directory), configuration_.purge_margin_s);
   services.purge = std::make_unique<convergence::PurgeService>(
-      *services.rpc, std::move(cores),
+      *services.rpc, *services.clock, std::move(cores),
       convergence::PurgeOptions{.state_path = get_purge_state_path(configuration_.data_directory),
-                                .clock_path = get_clock_state_path(configuration_.data_directory),
                                 .margin = configuration_.purge_margin_s});
-  return services.purge->load_state();
+  CO_RETURN_IF_ERROR(co_await services.purge->load_state());
+  co_return co_await services.clock->load_state();
 }
 
 Task<Result<>> Node::create_recovery_service() {

@@ -14,8 +14,9 @@ namespace widecore::rpc {
 class RpcService;
 }
 namespace widecore::cluster {
+class ClockService;
 class ClusterService;
-}
+}  // namespace widecore::cluster
 namespace widecore::convergence {
 class RepairScheduler;
 class RepairService;
@@ -54,6 +55,7 @@ struct CoreServices {
   std::unique_ptr<replication::Coordinator> coordinator;
   std::unique_ptr<convergence::RepairService> repair;
   std::unique_ptr<convergence::StreamSource> stream_source;
+  std::unique_ptr<cluster::ClockService> clock;            // On core 0 only.
   std::unique_ptr<convergence::PurgeService> purge;        // On core 0 only.
   std::unique_ptr<convergence::RecoveryService> recovery;  // On core 0 only.
   std::unique_ptr<convergence::TopologyService> topology;  // On core 0 only.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "model/schema.h"
-#include "runtime/confirmed_clock.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::convergence {
@@ -21,6 +20,11 @@ std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSch
 
 // The type history starts once every node has confirmed that it can record it.
 bool are_all_nodes_upgraded(const Schema& schema) { return schema.type_history != nullptr; }
+
+PurgeGate::PurgeGate() {
+  static constexpr cluster::ClockEstimate kUnlimitedEstimate{.purge_offset = UINT32_MAX * 1s};
+  clock_estimate_ = &kUnlimitedEstimate;
+}
 
 uint64_t PurgeGate::get_purge_epoch(TableId /*table_id*/, Token token) const {
   return std::max(state_.get_reset().epoch, state_.get_range_state(token).epoch);
@@ -50,7 +54,7 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key,
                       "a write of purge epoch {} precedes the reset of the purge fence in epoch {}",
                       stamp.purge_epoch, state_.get_reset().epoch);
   }
-  if (!stamp.is_replayed && !clock_estimate_.is_current_time(stamp.creation_time)) [[unlikely]] {
+  if (!stamp.is_replayed && !clock_estimate_->is_current_time(stamp.creation_time)) [[unlikely]] {
     refused_mutations_.increment();
     return make_error(
         ErrorCode::conflict,
@@ -69,44 +73,13 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key,
                     stamp.creation_time, min_time);
 }
 
+// A time before the fence would make the peers refuse the replay.
 WallSeconds PurgeGate::get_max_creation_time() const {
-  if (!clock_estimate_.confirmed_offset) return UINT32_MAX;
-  return std::min<int64_t>(
-      UINT32_MAX,
-      ClockEstimate::compute_unix_time(*clock_estimate_.confirmed_offset + clock_estimate_.margin));
-}
-
-Duration PurgeGate::get_clock_correction() const {
-  if (!clock_estimate_.majority) return {};
-  return clock_estimate_.majority->max_offset - measure_wall_offset();
-}
-
-Result<> PurgeGate::check_local_clock() const {
-  if (needs_peer_clock()) [[unlikely]] {
-    return make_error(ErrorCode::not_ready,
-                      "this node dates no write until it has compared its clock with a peer's that "
-                      "is verified, or with those of most nodes; see "
-                      "the admin command accept-data-loss");
-  }
-  // The second reading rules out a pause of the process during the first.
-  if (!clock_estimate_.is_comparing_step &&
-      (clock_estimate_.is_current_offset(measure_wall_offset()) ||
-       clock_estimate_.is_current_offset(measure_wall_offset()))) [[likely]]
-    return {};
-  return make_error(ErrorCode::not_ready,
-                    "the purge fence refuses writes that this node dates: its clock, at Unix time "
-                    "{}, is not within purge_margin_s={} of a majority of the nodes",
-                    get_wall_seconds(), clock_estimate_.margin / 1s);
-}
-
-Task<bool> PurgeGate::verify_wall_offset(Duration wall_offset) const {
-  if (wait_for_step_comparison_) co_await wait_for_step_comparison_();
-  co_return !needs_peer_clock() && clock_estimate_.is_current_offset(wall_offset) &&
-      clock_estimate_.is_current_offset(measure_wall_offset());
+  return std::max(clock_estimate_->get_max_trusted_time(), state_.get_min_write_time());
 }
 
 bool PurgeGate::has_future_hold(const PurgeState& state) const {
-  return state.get_max_hold_time() > get_wall_seconds() + clock_estimate_.margin / 1s;
+  return state.get_max_hold_time() > get_wall_seconds() + clock_estimate_->margin / 1s;
 }
 
 const PurgeGate::Table* PurgeGate::find_table(TableId table_id) const {
@@ -125,7 +98,19 @@ void PurgeGate::freeze_horizons() {
   frozen_gate_ = std::make_shared<const PurgeGate>(*this);
 }
 
+bool PurgeGate::is_horizon_past(Token token) const {
+  return clock_estimate_->has_purge_time_reached(state_.get_range_state(token).horizon.time);
+}
+
+CleanupRule PurgeGate::get_compaction_rule(TableId table_id, Token token) const {
+  CleanupRule rule = get_cleanup_rule(table_id, token);
+  if (!clock_estimate_->has_purge_time_reached(rule.replicated_horizon))
+    rule.replicated_horizon = 0;
+  return rule;
+}
+
 WallSeconds PurgeGate::get_compaction_horizon(TableId table_id, Token token) const {
+  if (!is_horizon_past(token)) return 0;
   const WallSeconds horizon = get_purge_horizon(table_id, token);
   return frozen_gate_ ? std::min(horizon, frozen_gate_->get_purge_horizon(table_id, token))
                       : horizon;

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/result.h"
-#include "convergence/purge/clock_estimate.h"
+#include "cluster/clock/clock_estimate.h"
 #include "convergence/purge/purge_state.h"
 #include "replication/messages/replica_hooks.h"
 #include "runtime/metrics.h"
@@ -29,6 +28,12 @@ bool are_all_nodes_upgraded(const Schema& schema);
 // which tombstones it may purge. A new gate admits everything and purges nothing.
 class PurgeGate final : public replication::PurgeHooks {
  public:
+  // A gate without a clock estimate trusts every time.
+  PurgeGate();
+  // `clock_estimate` is that of this core, and must outlive the gate.
+  explicit PurgeGate(const cluster::ClockEstimate& clock_estimate)
+      : clock_estimate_(&clock_estimate) {}
+
   uint64_t get_purge_epoch(TableId table_id, Token token) const override;
   // The greatest is valid for all tokens, because a round chooses an epoch above all in its range.
   uint64_t get_range_purge_epoch(Token first, Token last) const override {
@@ -41,10 +46,6 @@ class PurgeGate final : public replication::PurgeHooks {
   Result<> admit_mutation(const PartitionKey& key,
                           const replication::MutationStamp& stamp) const override;
   WallSeconds get_max_creation_time() const override;
-  Duration get_clock_correction() const override;
-  Result<> check_local_clock() const override;
-  Task<bool> verify_wall_offset(Duration wall_offset) const override;
-  bool needs_peer_clock() const { return clock_estimate_.needs_peer_clock; }
   // Whether `state` has a hold that is dated more than the margin ahead of the local clock.
   bool has_future_hold(const PurgeState& state) const;
 
@@ -59,18 +60,17 @@ class PurgeGate final : public replication::PurgeHooks {
   void unfreeze_horizons() { frozen_gate_.reset(); }
   // This gate as of freeze_horizons(), or else as it is.
   const PurgeGate& get_frozen_gate() const { return frozen_gate_ ? *frozen_gate_ : *this; }
-  // The lower of the present and the frozen get_purge_horizon().
+  // The lower of the present and the frozen get_purge_horizon(), and get_cleanup_rule(). They
+  // remove nothing until the purge time has reached the range's horizon, which an earlier release
+  // may have taken from a fast clock.
   WallSeconds get_compaction_horizon(TableId table_id, Token token) const;
+  CleanupRule get_compaction_rule(TableId table_id, Token token) const;
 
   const PurgeState& get_state() const { return state_; }
   bool is_state_known() const { return is_state_known_; }
   // These are for PurgeService. While `state` is absent, the gate admits nothing.
   void install_state(std::optional<PurgeState> state);
   void install_schema(const Schema& schema);
-  void install_clock_estimate(const ClockEstimate& estimate) { clock_estimate_ = estimate; }
-  void set_step_waiter(std::function<Task<>()> waiter) {
-    wait_for_step_comparison_ = std::move(waiter);
-  }
 
  private:
   struct Table {
@@ -80,13 +80,13 @@ class PurgeGate final : public replication::PurgeHooks {
   };
 
   const Table* find_table(TableId table_id) const;
+  bool is_horizon_past(Token token) const;
 
   bool is_cluster_upgraded_ = false;
   bool do_rounds_limit_fences_ = false;  // Every leader sets fenced_table_id_limit.
   bool is_state_known_ = true;
   PurgeState state_;
-  ClockEstimate clock_estimate_;
-  std::function<Task<>()> wait_for_step_comparison_;
+  const cluster::ClockEstimate* clock_estimate_;
   std::vector<Table> tables_;  // Sorted by id.
   std::shared_ptr<const PurgeGate> frozen_gate_;
   Counter& refused_mutations_ =

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/logging.h"
+#include "cluster/clock/clock_gate.h"
 #include "runtime/cross_core.h"
 #include "runtime/file.h"
 #include "runtime/record_file.h"
@@ -147,16 +148,15 @@ Task<Result<PurgeState>> load_state_file(std::string path, FirstWriteTracker& fi
 
 }  // namespace
 
-PurgeService::PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, PurgeOptions options)
+PurgeService::PurgeService(rpc::RpcService& rpc, cluster::ClockService& clock,
+                           std::vector<PurgeCore> cores, PurgeOptions options)
     : rpc_(rpc),
       cores_(std::move(cores)),
       options_(std::move(options)),
-      clock_(rpc, *cores_[0].cluster, options_.clock_path, options_.margin,
-             [this](ClockEstimate estimate) -> Task<> {
-               co_await run_on_all_cores(
-                   [&] { cores_[get_core_id()].gate->install_clock_estimate(estimate); });
-             }),
-      first_writes_(list_stores(cores_)) {}
+      clock_(clock),
+      first_writes_(list_stores(cores_)) {
+  clock_.set_fence_function([this] { return get_state().get_min_write_time(); });
+}
 
 Task<Result<>> PurgeService::load_state() {
   Result<PurgeState> state = co_await load_state_file(options_.state_path, first_writes_);
@@ -169,15 +169,13 @@ Task<Result<>> PurgeService::load_state() {
   co_await run_on_all_cores([&] {
     cores_[get_core_id()].gate->install_state(state ? std::optional(*state) : std::nullopt);
   });
-  co_return co_await clock_.load_state(get_state().get_min_write_time());
+  co_return Result<>();
 }
 
 Task<> PurgeService::start_service() {
   co_await run_on_all_cores([this] {
     const PurgeCore& core = cores_[get_core_id()];
     core.gate->install_schema(core.cluster->get_metadata()->get_schema());
-    core.gate->set_step_waiter(
-        [this] { return run_on_core(0, [this] { return clock_.wait_for_step_comparison(); }); });
     core.cluster->add_metadata_listener(
         [&core](const auto& /*old_metadata*/, const auto& metadata) {
           core.gate->install_schema(metadata.get_schema());
@@ -189,8 +187,9 @@ Task<> PurgeService::start_service() {
         metadata.get_schema().feature_level >= kFirstWriteFeatureLevel) {
       spawn(record_untracked_tables());
     }
-    first_writes_.record_new_tables(old_metadata.get_schema(), metadata.get_schema(),
-                                    subtract_saturating(clock_.get_seconds(), options_.margin));
+    first_writes_.record_new_tables(
+        old_metadata.get_schema(), metadata.get_schema(),
+        subtract_saturating(clock_.get_purge_seconds(), options_.margin));
     PurgeState addition =
         collect_former_horizons(get_state(), old_metadata.get_schema(), metadata.get_schema());
     if (addition != PurgeState(addition.get_reset()))
@@ -200,7 +199,6 @@ Task<> PurgeService::start_service() {
       get_state().get_table_id_limit() != 0) {
     spawn(record_untracked_tables());
   }
-  co_await clock_.start_service();
   const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
     return handle_request(request);
   };
@@ -344,12 +342,12 @@ Task<Result<WallSeconds>> PurgeService::hold_tables(std::vector<TableId> table_i
     const cluster::Epoch epoch = metadata->get_topology().epoch;
     if (epoch != get_metadata()->get_topology().epoch) continue;
     if (are_all_held) co_return 0;
-    co_return co_await fence_writes(nodes, clock_.get_seconds(), epoch);
+    co_return co_await fence_writes(nodes, clock_.get_purge_seconds(), epoch);
   }
 }
 
 Task<Result<bool>> PurgeService::reset_fences() {
-  CO_RETURN_IF_ERROR(cores_[0].gate->check_local_clock());
+  CO_RETURN_IF_ERROR(cores_[0].cluster->get_clock_gate().check_local_clock());
   CO_RETURN_IF_ERROR(co_await cores_[0].cluster->catch_up_with_log());
   const auto metadata = get_metadata();
   if (metadata->get_schema().feature_level < 2) {
@@ -459,7 +457,7 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
     co_return make_error(ErrorCode::conflict, "a topology change is in progress");
   }
   co_return PurgeProbeResponse{
-      process_id_, clock_.get_seconds(),
+      process_id_, clock_.get_purge_seconds(),
       cores_[0].gate->get_range_purge_epoch(request.first_token, request.last_token),
       batch_replay_count_};
 }
@@ -516,7 +514,7 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeResetRequest requ
     co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
   }
   CO_RETURN_IF_ERROR(co_await merge_state(PurgeState(request.reset)));
-  co_await clock_.lower_confirmed_time();
+  co_await clock_.apply_fence_reset();
   co_return std::monostate();
 }
 
@@ -544,7 +542,7 @@ Task<Result<PurgeService::Probes>> PurgeService::probe_replicas(const PurgeRound
 
 // The slowest clock decides, so one that runs fast cannot make the replicas refuse writes.
 WallSeconds PurgeService::choose_fence_time(const Probes& probes) {
-  WallSeconds slowest_time = clock_.get_seconds();
+  WallSeconds slowest_time = clock_.get_purge_seconds();
   for (const auto& [node, probe] : probes) slowest_time = std::min(slowest_time, probe.wall_time);
   return subtract_saturating(slowest_time, options_.margin);
 }

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "cluster/clock/clock_service.h"
 #include "cluster/cluster_service.h"
-#include "convergence/purge/cluster_clock.h"
 #include "convergence/purge/first_write_tracker.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_messages.h"
@@ -18,7 +18,6 @@ namespace widecore::convergence {
 
 struct PurgeOptions {
   std::string state_path;  // The file of the node's PurgeState.
-  std::string clock_path;  // The file of its ClusterClock.
   // The clock skew plus delay that a client's write may have and never be refused.
   Duration margin = 5min;
 };
@@ -63,7 +62,8 @@ struct BatchReplayReport {
 class PurgeService {
  public:
   // `cores` is indexed by core id.
-  PurgeService(rpc::RpcService& rpc, std::vector<PurgeCore> cores, PurgeOptions options);
+  PurgeService(rpc::RpcService& rpc, cluster::ClockService& clock, std::vector<PurgeCore> cores,
+               PurgeOptions options);
 
   // Loads the state into the gates. Call it before any core stores a mutation. If the file is
   // damaged, the gates admit nothing until start_service() has learned the state from the peers.
@@ -122,10 +122,10 @@ class PurgeService {
   Task<> record_permanent_losses(std::vector<PermanentLoss> losses);
   const PurgeState& get_state() const { return cores_[0].gate->get_state(); }
   // The clock that bounds this node's fences and horizons.
-  ClusterClock& get_clock() { return clock_; }
+  cluster::ClockService& get_clock() { return clock_; }
   // Lowers the fences, horizons and holds of all nodes to the present, and returns false if none
   // was in the future. Only the operator knows whether the clocks are right now, or were right
-  // before. Errors: conflict: a node is not upgraded. Those of PurgeHooks::check_local_clock() and
+  // before. Errors: conflict: a node is not upgraded. Those of ClockGate::check_local_clock() and
   // of a call.
   Task<Result<bool>> reset_fences();
 
@@ -165,7 +165,7 @@ class PurgeService {
   const std::vector<PurgeCore> cores_;
   const PurgeOptions options_;
   uint64_t process_id_ = get_random()();  // Also new after a PurgeReset.
-  ClusterClock clock_;
+  cluster::ClockService& clock_;
   FirstWriteTracker first_writes_;
   Semaphore state_mutex_{1};
   // What the callers that wait for the mutex will add. One save stores all of it.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/logging.h"
+#include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
 #include "cql/execution/execution_services.h"
@@ -223,8 +224,7 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   ByteBuffer position;
   // The replicas look for unfinished batches by their own clocks.
   const int64_t cluster_time =
-      get_wall_microseconds() +
-      to_microseconds(coordinator_.get_purge_hooks().get_clock_correction());
+      get_wall_microseconds() + to_microseconds(cluster_.get_clock_gate().get_clock_correction());
   append_number_component(position,
                           std::max(cluster_time, to_microseconds(options.creation_time * 1s)));
   append_number_component(position, static_cast<int64_t>(get_random()()));

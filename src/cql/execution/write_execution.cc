@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
 #include "cql/execution/bound_modification.h"
 #include "cql/execution/bound_values.h"
@@ -10,7 +11,6 @@
 #include "cql/execution/mutation_set.h"
 #include "model/merge.h"
 #include "replication/coordinator.h"
-#include "runtime/confirmed_clock.h"
 
 namespace widecore::cql {
 namespace {
@@ -24,7 +24,7 @@ std::optional<Duration> find_outdated_wall_offset(Timestamp timestamp, ArrivalIn
   constexpr Duration kMaxError = WriteTimeEstimator::kTolerance + WriteClock::kMaxLead;
   const Duration offset =
       timestamp * 1us - std::min(arrival.latest, get_monotonic_time()).time_since_epoch();
-  if (std::chrono::abs(offset - measure_wall_offset()) <= kMaxError) [[likely]]
+  if (std::chrono::abs(offset - cluster::measure_wall_offset()) <= kMaxError) [[likely]]
     return std::nullopt;
   return offset;
 }
@@ -128,9 +128,9 @@ class WriteSet {
   ValueArena arena_;
   const WriteTime time_;
   ListSegmentGenerator list_segments_{time_.assigned_timestamp};
-  Result<> clock_status_ = services_.coordinator.get_purge_hooks().check_local_clock();
+  Result<> clock_status_ = services_.cluster.get_clock_gate().check_local_clock();
   // Of the clock that gave `time_`, which may step again while the write waits.
-  const Duration refused_wall_offset_ = clock_status_ ? Duration() : measure_wall_offset();
+  const Duration refused_wall_offset_ = clock_status_ ? Duration() : cluster::measure_wall_offset();
   std::optional<Duration> outdated_wall_offset_;  // Of `time_.assigned_timestamp`, until verified.
   EvaluationContext context_;
   BoundValues bound_values_;
@@ -212,9 +212,9 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   if (applied_tables_ != nullptr && std::ranges::count(*applied_tables_, plan.table->uuid) != 0)
     co_return Result<>();
   if (!has_verified_time()) [[unlikely]] {
-    const replication::PurgeHooks& hooks = services_.coordinator.get_purge_hooks();
+    const cluster::ClockGate& clock = services_.cluster.get_clock_gate();
     if (const auto offset = std::exchange(outdated_wall_offset_, std::nullopt)) {
-      if (!co_await hooks.verify_wall_offset(*offset)) {
+      if (!co_await clock.verify_wall_offset(*offset)) {
         co_return make_error(ErrorCode::not_ready,
                              "the purge fence refuses the write: this node's clock has stepped "
                              "since its arrival, from or to a time that is not within "
@@ -222,7 +222,7 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
       }
     }
     if (!clock_status_) {
-      if (co_await hooks.verify_wall_offset(refused_wall_offset_)) clock_status_ = {};
+      if (co_await clock.verify_wall_offset(refused_wall_offset_)) clock_status_ = {};
     }
   }
   if (is_blind(plan)) co_return add_blind_statement(plan, replica_map);

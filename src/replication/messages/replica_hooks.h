@@ -67,16 +67,6 @@ class PurgeHooks {
   // The latest creation time that the commit log may record for a client's write. A later one would
   // let its replay pass the fence of a deletion that followed it.
   virtual WallSeconds get_max_creation_time() const { return UINT32_MAX; }
-  // What a majority of the nodes would add to the local wall clock.
-  virtual std::chrono::nanoseconds get_clock_correction() const { return {}; }
-  // Errors: not_ready: the local clock is too far from the other nodes' to date a write.
-  virtual Result<> check_local_clock() const { return {}; }
-  // Call after check_local_clock() has failed at `wall_offset` from the monotonic clock. Waits
-  // until a recent step has been compared with the peers, and returns whether that offset may date
-  // a write.
-  virtual Task<bool> verify_wall_offset(std::chrono::nanoseconds /*wall_offset*/) const {
-    co_return false;
-  }
   // Replicas may differ in tombstones and expired cells from before this time, so repair does not
   // write them back.
   virtual WallSeconds get_purge_horizon(TableId /*table_id*/, Token /*token*/) const { return 0; }

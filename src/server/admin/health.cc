@@ -99,16 +99,6 @@ Task<std::optional<std::string>> find_storage_problem(Node& node) {
   co_return std::nullopt;
 }
 
-std::optional<std::string> find_clock_problem(const convergence::PurgeGate& purge_gate) {
-  if (purge_gate.needs_peer_clock()) {
-    return "coordinates no writes until it has compared its clock with a peer's that is verified, "
-           "or with those of most nodes; if they will not return, run accept-data-loss";
-  }
-  if (purge_gate.check_local_clock()) return std::nullopt;
-  return "coordinates no writes, because its clock is not within purge_margin_s of a majority of "
-         "the nodes, which can include the last readings of unreachable ones";
-}
-
 Task<NodeHealth> assess_local_health(Node& node) {
   NodeHealth health;
   if (std::optional<std::string> reason = find_reason_for_not_serving(node)) {
@@ -144,7 +134,7 @@ Task<NodeHealth> assess_local_health(Node& node) {
     }
   }
   const convergence::PurgeGate& purge_gate = *node.get_services().purge_gate;
-  if (std::optional<std::string> problem = find_clock_problem(purge_gate)) {
+  if (std::optional<std::string> problem = node.get_services().clock->find_write_problem()) {
     health.problems.push_back(std::move(*problem));
   } else if (const int64_t lead =
                  int64_t{purge_gate.get_state().get_min_write_time()} - get_wall_seconds();
@@ -159,12 +149,8 @@ Task<NodeHealth> assess_local_health(Node& node) {
         "delays the purging of a restored table, because its purge hold is dated in the future; "
         "correct the clocks, or if they are right, run reset-purge-fence");
   }
-  if (convergence::ClusterClock& clock = node.get_services().purge->get_clock();
-      clock.needs_confirmation()) {
-    health.problems.push_back(fmt::format(
-        "delays purging by {} s, because its clock has stepped forward or all nodes were down; "
-        "correct the clock, or if it is right, run confirm-clock",
-        int64_t{get_wall_seconds()} - clock.get_seconds()));
+  if (std::optional<std::string> problem = node.get_services().clock->find_purge_problem()) {
+    health.problems.push_back(std::move(*problem));
   }
   health.can_save_metadata = !cluster.has_failing_save();
   if (!health.can_save_metadata) health.problems.emplace_back("cannot save the cluster metadata");
@@ -304,7 +290,7 @@ Task<std::map<NodeId, std::set<NodeId>>> find_broken_links(Node& node,
 
 Task<std::optional<std::string>> find_unreadiness_reason(Node& node) {
   if (std::optional<std::string> reason = find_reason_for_not_serving(node)) co_return reason;
-  if (auto problem = find_clock_problem(*node.get_services().purge_gate)) co_return problem;
+  if (auto problem = node.get_services().clock->find_write_problem()) co_return problem;
   // The disks of a cluster fill together, and clients still need contact points for their reads.
   if (std::ranges::none_of(co_await list_store_statistics(node),
                            &storage::StoreStatistics::has_log_error)) {

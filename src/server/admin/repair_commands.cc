@@ -93,10 +93,9 @@ Task<Result<Json>> reset_purge_fence(AdminCall& call) {
 }
 
 Task<Result<Json>> confirm_clock(AdminCall& call) {
-  CoreServices& services = call.node.get_services();
-  CO_RETURN_IF_ERROR(services.purge_gate->check_local_clock());
-  const Duration step = co_await services.purge->get_clock().confirm_wall_clock();
-  co_return Json{{"step_seconds", step / 1s}};
+  CO_ASSIGN_OR_RETURN(const std::optional<Duration> step,
+                      co_await call.node.get_services().clock->confirm_wall_clock());
+  co_return Json{{"step_seconds", step.value_or(0s) / 1s}, {"had_purge_time", step.has_value()}};
 }
 
 }  // namespace
@@ -129,14 +128,15 @@ AdminCommand make_reset_purge_fence_command() {
 }
 
 AdminCommand make_confirm_clock_command() {
-  return {
-      .name = "confirm-clock",
-      .description = "Let all nodes purge by this node's clock, after a forward step or an outage",
-      .execute = confirm_clock,
-      .format_result = [](const Json& result) {
-        return fmt::format("Advanced the confirmed time by {} s.\n",
-                           result.at("step_seconds").get<int64_t>());
-      }};
+  return {.name = "confirm-clock",
+          .description = "Assert that this node's clock is right, and let all nodes purge by it",
+          .execute = confirm_clock,
+          .format_result = [](const Json& result) -> std::string {
+            if (!result.value("had_purge_time", true))
+              return "Set the purge time to this node's clock.\n";
+            return fmt::format("Advanced the purge time by {} s.\n",
+                               result.at("step_seconds").get<int64_t>());
+          }};
 }
 
 }  // namespace widecore::server

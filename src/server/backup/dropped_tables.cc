@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
@@ -158,7 +159,8 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
   // A slow local clock must not shorten the retention.
   const WallSeconds drop_time =
       get_wall_seconds() +
-      std::max<int64_t>(0, node_.get_services().purge_gate->get_clock_correction() / 1s);
+      std::max<int64_t>(0,
+                        node_.get_services().cluster->get_clock_gate().get_clock_correction() / 1s);
   const auto needs_snapshot = [&](const TableSchema& table) {
     return table.table_id < schema.next_table_id &&
            !std::ranges::binary_search(live_ids, table.table_id) &&
@@ -228,7 +230,7 @@ Task<> DroppedTableService::run_snapshot_loop() {
     for (DroppedTable& entry : std::vector(state_.tables)) {
       const DroppedTable table = std::move(entry);  // Each iteration frees one schema.
       Result<> result;
-      if (get_expiry_time(table) <= node_.get_services().purge->get_clock().get_seconds()) {
+      if (get_expiry_time(table) <= node_.get_services().clock->get_purge_seconds()) {
         result = co_await delete_expired_snapshot(table);
       } else if (table.schema && co_await consult_witnesses(table)) {
         result = co_await write_pending_snapshot(table.table_id, true);

@@ -1,7 +1,6 @@
 // Steps of the wall clock, and pauses, on whole nodes.
-#include <gtest/gtest-spi.h>
-
 #include "client/session.h"
+#include "cluster/clock/clock_gate.h"
 #include "cql/query_processor.h"
 #include "purge_fixture.h"
 #include "runtime/unix_time.h"
@@ -175,83 +174,6 @@ TEST_F(ClockStepTest, SlowClientClockDoesNotShortenATtlAfterAPause) {
   for (const char* key : {"old", "new"}) EXPECT_THAT(select_values(key), ElementsAre("x")) << key;
 }
 
-TEST(ConfirmedClockTest, AcceptsOnlyASmallForwardStepThatLasts) {
-  Simulation simulation{1};
-  SimulatedMachine& machine = simulation.add_machine();
-  simulation.run_task(
-      machine,
-      [&]() -> Task<> {
-        ConfirmedClock clock(/*max_trusted_step=*/90min);
-        const auto get_lag = [&] { return get_wall_seconds() - clock.get_seconds(); };
-        machine.set_clock_skew(-1h);
-        EXPECT_EQ(get_lag(), 0U);
-        machine.set_clock_skew(0s);
-        EXPECT_EQ(get_lag(), 0U);
-        machine.set_clock_skew(1h);
-        for (int hour = 0; hour < 72; ++hour) {
-          if (hour < 48) EXPECT_EQ(get_lag(), 3600U);
-          clock.get_seconds();
-          co_await sleep_for(1h);
-        }
-        EXPECT_EQ(get_lag(), 0U);
-        machine.set_clock_skew(3h);
-        for (int hour = 0; hour < 72; ++hour) {
-          EXPECT_EQ(get_lag(), 7200U);
-          if (hour < 24) EXPECT_FALSE(clock.needs_confirmation());
-          co_await sleep_for(1h);
-        }
-        EXPECT_TRUE(clock.needs_confirmation());
-      },
-      200h);
-}
-
-// A known issue: the state lacks the highest reading of the confirmation period.
-TEST(ConfirmedClockTest, KnownIssueRestartAcceptsABriefBackwardStep) {
-  Simulation simulation{1};
-  SimulatedMachine& machine = simulation.add_machine();
-  int64_t lag_seconds = 0;
-  simulation.run_task(
-      machine,
-      [&]() -> Task<> {
-        ConfirmedClock clock(/*max_trusted_step=*/90min);
-        co_await sleep_for(ConfirmedClock::kConfirmationPeriod - 1min);
-        machine.set_clock_skew(-2h);
-        ConfirmedClock restarted_clock(/*max_trusted_step=*/90min);
-        restarted_clock.restore_state(clock.get_state());
-        co_await sleep_for(2min);
-        EXPECT_EQ(get_wall_seconds() - restarted_clock.get_seconds(), 0U);
-        machine.set_clock_skew(0h);
-        lag_seconds = get_wall_seconds() - restarted_clock.get_seconds();
-      },
-      100h);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lag_seconds, 0), "7200");
-}
-
-TEST(ConfirmedClockTest, AcceptsOnlyABackwardStepThatLasts) {
-  Simulation simulation{1};
-  SimulatedMachine& machine = simulation.add_machine();
-  simulation.run_task(
-      machine,
-      [&]() -> Task<> {
-        ConfirmedClock clock(/*max_trusted_step=*/90min);
-        const auto get_lag = [&] { return get_wall_seconds() - clock.get_seconds(); };
-        co_await sleep_for(ConfirmedClock::kConfirmationPeriod - 1min);
-        machine.set_clock_skew(-2h);
-        co_await sleep_for(2min);
-        EXPECT_EQ(get_lag(), 0U);
-        machine.set_clock_skew(0h);
-        EXPECT_EQ(get_lag(), 0U);
-        machine.set_clock_skew(-2h);
-        for (int hour = 0; hour < 50; ++hour) {
-          EXPECT_EQ(get_lag(), 0U);
-          co_await sleep_for(1h);
-        }
-        machine.set_clock_skew(0h);
-        EXPECT_EQ(get_lag(), 7200U);
-      },
-      100h);
-}
-
 // The parameter is the error of the founder's clock, in hours.
 class FounderClockTest : public testing::TestWithParam<int> {
  protected:
@@ -270,7 +192,11 @@ class FounderClockTest : public testing::TestWithParam<int> {
   }
   bool is_clock_accepted(size_t node) {
     return simulation.run_task(cluster.get_machine(node), [&] {
-      return cluster.get_node(node).get_services().purge_gate->check_local_clock().has_value();
+      return cluster.get_node(node)
+          .get_services()
+          .cluster->get_clock_gate()
+          .check_local_clock()
+          .has_value();
     });
   }
 
@@ -293,9 +219,8 @@ INSTANTIATE_TEST_SUITE_P(ClockErrors, FounderClockTest, testing::Values(-1, 0, 1
 
 class WrongFounderClockTest : public FounderClockTest {};
 
-TEST_P(WrongFounderClockTest, KnownIssueIsAcceptedUntilTheNextStepCheck) {
-  const bool is_accepted = is_clock_accepted(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+TEST_P(WrongFounderClockTest, IsRefusedAsSoonAsMostLiveMembersMayDisagree) {
+  EXPECT_FALSE(is_clock_accepted(0));
 }
 
 INSTANTIATE_TEST_SUITE_P(ClockErrors, WrongFounderClockTest, testing::Values(-1, 1));

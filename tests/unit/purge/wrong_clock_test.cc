@@ -1,6 +1,7 @@
 // Clocks that are wrong by more than the purge margin, also across restarts.
 #include <gtest/gtest-spi.h>
 
+#include "cluster/clock/clock_gate.h"
 #include "convergence/recovery/recovery_service.h"
 #include "cql/query_processor.h"
 #include "purge_fixture.h"
@@ -58,6 +59,31 @@ class WrongClockTest : public PurgeFixture {
     const int64_t now = run_on_node(node, [](CoreServices&) { return get_wall_seconds(); });
     return (now - get_range_state(node, "a").horizon.time) * 1s;
   }
+  Duration measure_purge_time_lag(size_t node) {
+    return run_on_node(node, [](CoreServices& services) {
+      return (int64_t{get_wall_seconds()} - services.clock->get_purge_seconds()) * 1s;
+    });
+  }
+  // Purges by the present clocks, corrects them, and counts the values of the key "a".
+  size_t count_values_after_purge() {
+    simulation.run_for(35s);
+    EXPECT_OK(run_round("a"));
+    compact_all_nodes();
+    step_all_clocks(0s);
+    const auto values = execute_query(0, "SELECT v FROM t WHERE k = 'a'", ConsistencyLevel::all);
+    EXPECT_OK(values);
+    return values ? values->size() : 0;
+  }
+  void damage_purge_time(size_t node) {
+    cluster.get_machine(node).kill_process();
+    cluster.get_machine(node).get_disk().corrupt_byte(
+        server::get_clock_state_path(std::string(simulation::TestCluster::kDataDirectory)), 14);
+  }
+  Result<server::Json> confirm_clock(size_t node) {
+    server::AdminCall call{.node = cluster.get_node(node)};
+    return run_on_node(
+        node, [&](CoreServices&) { return server::make_confirm_clock_command().execute(call); });
+  }
   Result<bool> reset_fences() {
     return run_on_node(0, [](CoreServices& services) { return services.purge->reset_fences(); });
   }
@@ -79,17 +105,74 @@ class FastFounderClockTest : public WrongClockTest {
   size_t count_values_after_forward_step() {
     write_to_all(fmt::format("{} USING TTL 43200", kInsert));
     step_all_clocks(25h);
-    simulation.run_for(35s);
-    EXPECT_OK(run_round("a"));
-    compact_all_nodes();
-    step_all_clocks(0s);
-    return select_values("a").size();
+    return count_values_after_purge();
   }
 };
 
-TEST_F(FastFounderClockTest, KnownIssueLaterStepOfAllClocksPurgesAnUnexpiredValue) {
-  const size_t value_count = count_values_after_forward_step();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value_count, 1U), "value_count");
+TEST_F(FastFounderClockTest, LaterStepOfAllClocksPurgesNoUnexpiredValue) {
+  EXPECT_EQ(count_values_after_forward_step(), 1U);
+}
+
+TEST_F(FastFounderClockTest, CorrectionSurvivesARestartOfAllNodes) {
+  write_to_all(fmt::format("{} USING TTL 43200", kInsert));
+  restart_nodes({0, 1, 2}, 25h);
+  EXPECT_EQ(count_values_after_purge(), 1U);
+}
+
+TEST_F(WrongClockTest, NodeThatMissedACorrectionDoesNotUndoIt) {
+  advance_clocks(48h);
+  simulation.run_for(3s);
+  cluster.get_machine(0).kill_process();
+  clock_offset = {};
+  step_all_clocks(0s);
+  ASSERT_OK(execute_query(1, fmt::format("{} USING TTL 43200", kInsert)));
+  step_all_clocks(25h);
+  start_nodes();
+  EXPECT_EQ(count_values_after_purge(), 1U);
+}
+
+TEST_F(WrongClockTest, SmallStepsBetweenRestartsDoNotAccumulate) {
+  write_to_all(fmt::format("{} USING TTL 600", kInsert));
+  for (int step_count = 1; step_count <= 6; ++step_count)
+    restart_nodes({0, 1, 2}, step_count * 4min);
+  EXPECT_EQ(count_values_after_purge(), 1U);
+}
+
+TEST_F(WrongClockTest, BriefBackwardStepOfAllClocksLeavesNoLag) {
+  for (const bool restarts : {false, true}) {
+    ASSERT_OK(run_round("a"));
+    step_all_clocks(-1000h);
+    if (restarts) restart_nodes({0, 1, 2}, -1000h);
+    step_all_clocks(0s);
+    ASSERT_OK(run_round("a"));
+    EXPECT_LT(measure_purge_time_lag(0), 1min) << restarts;
+  }
+}
+
+TEST_F(WrongClockTest, PeersReplaceADamagedPurgeTime) {
+  step_all_clocks(48h);
+  damage_purge_time(1);
+  start_nodes();
+  EXPECT_LT(std::chrono::abs(measure_purge_time_lag(1) - 48h), 3s);
+}
+
+// Data from before release 0.3.0 has no purge time either, and may have such a horizon.
+TEST_F(WrongClockTest, StoredHorizonFromFastClocksPurgesNothing) {
+  write_to_all(fmt::format("{} USING TTL 43200", kInsert));
+  advance_clocks(48h);
+  ASSERT_OK(run_round("a"));
+  for (size_t node = 0; node < kNodeCount; ++node) damage_purge_time(node);
+  start_nodes();
+  EXPECT_THAT(list_problems(0), Contains(HasSubstr("no purge time")).Times(kNodeCount));
+  compact_all_nodes();
+  clock_offset = {};
+  step_all_clocks(0s);
+  ASSERT_OK(confirm_clock(0));
+  simulation.run_for(1s);
+  compact_all_nodes();
+  ASSERT_OK(reset_fences());
+  EXPECT_THAT(select_values("a"), ElementsAre("live"));
+  EXPECT_THAT(list_problems(0), IsEmpty());
 }
 
 TEST_F(WrongClockTest, NodeThatStartsWithAWrongClockDatesNoWrite) {
@@ -185,8 +268,9 @@ TEST_F(WrongClockTest, ClockThatStepsLosesATie) {
     set_clock_error(1, clock_error);
     simulation.run_for(1min);
     for (const size_t node : {0, 1}) {
-      const Result<> outcome = run_on_node(
-          node, [](CoreServices& services) { return services.purge_gate->check_local_clock(); });
+      const Result<> outcome = run_on_node(node, [](CoreServices& services) {
+        return services.cluster->get_clock_gate().check_local_clock();
+      });
       EXPECT_EQ(outcome.has_value(), node == 0);
     }
   }
@@ -376,18 +460,13 @@ TEST_P(IsolatedJoinClockTest, NewNodeConfirmsNoStep) {
   }
   simulation.run_for(2min);
   run_on_node(0, [](CoreServices& services) {
-    EXPECT_GT((get_wall_seconds() - services.purge->get_clock().get_seconds()) * 1s, 39 * 24h);
+    EXPECT_GT((get_wall_seconds() - services.clock->get_purge_seconds()) * 1s, 39 * 24h);
   });
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, IsolatedJoinClockTest, testing::Values(1, 2));
 
 TEST_F(WrongClockTest, OperatorConfirmsTheTimeOfAnOutageOfAllNodes) {
-  const auto confirm_clock = [&](size_t node) {
-    server::AdminCall call{.node = cluster.get_node(node)};
-    return run_on_node(
-        node, [&](CoreServices&) { return server::make_confirm_clock_command().execute(call); });
-  };
   restart_nodes({0, 1, 2}, 10h);
   advance_days(2);
   ASSERT_OK(run_round("a"));
@@ -480,7 +559,7 @@ TEST(ClockMajorityTest, MinorityWithConsecutiveIdsOutvotesNoNode) {
   simulation.run_for(35s);
   for (size_t node = 0; node < kNodeCount; ++node) {
     const Result<> outcome = simulation.run_task(cluster.get_machine(node), [&] {
-      return cluster.get_first_core(node).purge_gate->check_local_clock();
+      return cluster.get_first_core(node).cluster->get_clock_gate().check_local_clock();
     });
     EXPECT_EQ(outcome.has_value(), has_correct_clock(node)) << node;
   }
@@ -508,7 +587,12 @@ class MinorityClockTest : public testing::Test {
   }
   Result<> check_clock(size_t node) {
     return simulation.run_task(cluster.get_machine(node), [&] {
-      return cluster.get_first_core(node).purge_gate->check_local_clock();
+      return cluster.get_first_core(node).cluster->get_clock_gate().check_local_clock();
+    });
+  }
+  Result<std::optional<Duration>> confirm_clock(size_t node) {
+    return simulation.run_task(cluster.get_machine(node), [&] {
+      return cluster.get_first_core(node).clock->confirm_wall_clock();
     });
   }
   std::string get_unreadiness_reason(size_t node) {
@@ -586,11 +670,16 @@ class StaleClockReadingTest : public MinorityClockTest {
   }
 };
 
-TEST_F(StaleClockReadingTest, StoppedMajorityWithSteppedClocksOutvotesNoNode) {
+// The others cannot distinguish this run from that of InitiallyWrongClockTest.
+TEST_F(StaleClockReadingTest, StoppedMajorityWithSteppedClocksOutvotesTheOthersUntilItReturns) {
   step_clocks({2, 3, 4});
   EXPECT_FALSE(check_clock(0));
   kill_nodes({2, 3, 4});
   simulation.run_for(35s);
+  for (const size_t node : {0, 1}) EXPECT_FALSE(check_clock(node));
+  cluster.get_machine(2).set_clock_skew(0s);
+  cluster.start_node(2);
+  simulation.run_for(5s);
   for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
 }
 
@@ -620,11 +709,17 @@ TEST_F(StaleClockReadingTest, CorrectionIsRecognizedAfterARestartOfAllNodesWithW
   EXPECT_EQ(correct_and_stop_majority(), 0U);
 }
 
-TEST_F(StaleClockReadingTest, StoppedMajorityThatRepeatsACorrectedStepOutvotesNoNode) {
+TEST_F(StaleClockReadingTest, OperatorOverridesOnlyAStoppedMajority) {
   step_clocks({0, 1, 2, 3, 4});
   step_clocks({0, 1, 2, 3, 4}, 0s);
   step_clocks({2, 3, 4});
+  EXPECT_EQ(get_error_code(confirm_clock(0)), ErrorCode::not_ready);
   kill_nodes({2, 3, 4});
+  simulation.run_for(35s);
+  for (const size_t node : {0, 1}) {
+    EXPECT_THAT(get_unreadiness_reason(node), HasSubstr("confirm-clock"));
+    EXPECT_OK(confirm_clock(node));
+  }
   simulation.run_for(35s);
   for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
 }
@@ -637,20 +732,32 @@ class InitiallyWrongClockTest : public StaleClockReadingTest {
   }
 };
 
-// This is the run of StoppedMajorityWithSteppedClocksOutvotesNoNode, an hour later in real time.
-TEST_F(InitiallyWrongClockTest, KnownIssueUncorrectedClocksAreAcceptedAfterTheCorrectedOnesStop) {
-  const size_t accepted_count = correct_and_stop_majority();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accepted_count, 0U), "accepted_count");
+TEST_F(InitiallyWrongClockTest, UncorrectedClocksStayRefusedAfterTheCorrectedOnesStop) {
+  EXPECT_EQ(correct_and_stop_majority(), 0U);
+}
+
+TEST_F(InitiallyWrongClockTest, CorrectionCountsBeforeThePeriodicComparison) {
+  for (const size_t node : {2, 3, 4}) cluster.get_machine(node).set_clock_skew(0s);
+  simulation.run_for(1500ms);
+  kill_nodes({2, 3, 4});
+  simulation.run_for(35s);
+  for (const size_t node : {0, 1}) EXPECT_FALSE(check_clock(node));
 }
 
 class RestartedClockReadingTest : public StaleClockReadingTest {};
 
-TEST_F(RestartedClockReadingTest, StoppedMajorityWithSteppedClocksOutvotesNoRestartedNode) {
+TEST_F(RestartedClockReadingTest, RestartDoesNotEndTheRefusalUntilAPeerIsConfirmed) {
   step_clocks({2, 3, 4});
   restart_nodes({0}, 0s);
   EXPECT_FALSE(check_clock(0));
   kill_nodes({2, 3, 4});
   simulation.run_for(65s);
+  kill_nodes({0});
+  cluster.start_node(0);
+  simulation.run_for(30s);
+  for (const size_t node : {0, 1}) EXPECT_FALSE(check_clock(node));
+  ASSERT_OK(confirm_clock(1));
+  simulation.run_for(3s);
   for (const size_t node : {0, 1}) EXPECT_OK(check_clock(node));
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "cluster/clock/clock_gate.h"
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
 #include "convergence/repair/repair_service.h"
@@ -762,7 +763,9 @@ TEST_P(OldDiskBacklogTest, KeepsAWriteAfterTheCorrectionOfASlowClock) {
 TEST_P(OldDiskBacklogTest, KeepsAWriteAfterASkippedVerification) {
   restore_disk(old_disk_);
   restart_node(1);
-  const auto check_clock = [](CoreServices& node) { return node.purge_gate->check_local_clock(); };
+  const auto check_clock = [](CoreServices& node) {
+    return node.cluster->get_clock_gate().check_local_clock();
+  };
   ASSERT_FALSE(run_on_node(1, 0, check_clock));
   ASSERT_OK(
       run_on_node(1, 0, [](CoreServices& node) { return node.recovery->accept_data_loss(); }));
