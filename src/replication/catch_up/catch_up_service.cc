@@ -78,9 +78,35 @@ DeliveryState CatchUpService::get_delivery_state(NodeId peer, LogSequence last_s
   return needs_repair(peer) ? DeliveryState::copied_range : DeliveryState::complete;
 }
 
+Task<Result<>> CatchUpService::mark_copied_partition(PartitionKey key) {
+  const std::shared_ptr<const ReplicaMap> map = context_.directory.find_replica_map(key.table_id);
+  if (map == nullptr) co_return {};  // The table was dropped.
+  for (const NodeId peer : map->list_joint_replicas(key.token)) {
+    if (peer == context_.cluster.get_metadata()->get_local_node_id()) continue;
+    deliveries_.mark_partition(peer, key);
+  }
+  co_return co_await save_checkpoint();
+}
+
+Task<Result<>> CatchUpService::log_copied_partition(Mutation mutation, MutationStamp stamp,
+                                                    std::function<Result<>()> check_precondition) {
+  // After a restart, a record of MutationSource::repair without peers would mark all nodes.
+  stamp.source = MutationSource::read_repair;
+  co_await context_.store.wait_for_queue_space();
+  CO_RETURN_IF_ERROR(check_precondition());
+  CO_ASSIGN_OR_RETURN(const LogSequence sequence,
+                      context_.local_replica.submit_write({mutation, {.stamp = stamp}}, nullptr));
+  co_await context_.store.wait_until_durable(sequence);
+  co_return {};
+}
+
+void CatchUpService::record_sent_copy(NodeId peer) {
+  if (requires_confirmations_) unconfirmed_copies_[peer] = ++sent_copy_count_;
+}
+
 CursorSnapshot CatchUpService::capture_cursors() const {
   const PendingWrites& pending = deliveries_.get_pending_writes();
-  CursorSnapshot snapshot;
+  CursorSnapshot snapshot{.sent_copy_count = sent_copy_count_};
   if (recent_log_ends_.size() > kWriteExpiryTickCount)
     snapshot.expired_end = recent_log_ends_.front();
   for (const NodeId peer : pending.list_peers()) snapshot.cursors[peer] = get_cursor(peer);
@@ -88,6 +114,10 @@ CursorSnapshot CatchUpService::capture_cursors() const {
 }
 
 void CatchUpService::confirm_snapshot(NodeId peer, const CursorSnapshot& snapshot) {
+  if (const auto copy = unconfirmed_copies_.find(peer);
+      copy != unconfirmed_copies_.end() && copy->second <= snapshot.sent_copy_count) {
+    unconfirmed_copies_.erase(copy);
+  }
   const auto cursor = snapshot.cursors.find(peer);
   if (cursor == snapshot.cursors.end()) return;
   confirm_cursor(peer, cursor->second);
@@ -108,6 +138,9 @@ void CatchUpService::rewind_cursor(NodeId peer, LogSequence first, LogSequence l
   if (!is_backlog_recovered_) early_restarted_peers_.insert(peer);
   if (unconfirmed_drops_.contains(peer)) {
     deliveries_.mark_lost_records(peer, unconfirmed_drops_.at(peer));
+  }
+  if (unconfirmed_copies_.erase(peer) != 0) {
+    deliveries_.mark_for_repair(peer, RepairCause::copied_range);
   }
   if (std::ranges::count(pending.list_peers(), peer) == 0) return;
   first = std::max({first, get_confirmed_cursor(peer), LogSequence{1}});
@@ -334,7 +367,8 @@ void CatchUpService::forget_removed_peers() {
   for (const cluster::NodeInfo& node : context_.cluster.get_metadata()->get_nodes()) {
     if (node.state != cluster::MemberState::removed) continue;
     deliveries_.get_pending_writes().drop_backlogs(node.id);
-    deliveries_.get_repair_marks().erase(node.id);
+    deliveries_.remove_all_marks(node.id);
+    unconfirmed_copies_.erase(node.id);
     deliveries_.get_peer_verification().skip_verification(node.id);
     confirm_cursor(node.id, storage::kRetainNothing);
   }
@@ -393,16 +427,32 @@ Task<> CatchUpService::run_replay(NodeId peer) {
 }
 
 Task<> CatchUpService::run_repair(NodeId peer) {
-  std::map<NodeId, uint64_t>& marks = deliveries_.get_repair_marks();
-  const uint64_t mark = marks[peer];
-  const Result<> repaired = co_await repair_with_peer_(peer);
-  if (!repaired) {
+  if (const Result<> repaired = co_await repair_marked_data(peer); !repaired) {
     log_debug("repair with node {} will be retried: {}", peer, repaired.error().message);
     co_await sleep_for(kRepairRetryDelay);
-  } else if (marks[peer] == mark) {
-    marks.erase(peer);
   }
   repairing_peers_.erase(peer);
+}
+
+Task<Result<>> CatchUpService::repair_marked_data(NodeId peer) {
+  // A partition that cannot be delivered yet must not delay the repair of all ranges.
+  Result<> outcome;
+  if (const DeliveryTracker::PartitionMarks* found = deliveries_.find_partition_marks(peer)) {
+    const DeliveryTracker::PartitionMarks partition_marks = *found;
+    for (const auto& [key, mark] : partition_marks) {
+      Result<> delivered = co_await deliveries_.get_repair_hooks().deliver_partition(key, peer);
+      if (!delivered) {
+        outcome = std::move(delivered);
+        break;
+      }
+      deliveries_.complete_partition_repair(peer, key, mark);
+    }
+  }
+  if (const uint64_t mark = needs_repair(peer) ? deliveries_.get_repair_marks().at(peer) : 0) {
+    CO_RETURN_IF_ERROR(co_await repair_with_peer_(peer));
+    deliveries_.complete_repair(peer, mark);
+  }
+  co_return outcome;
 }
 
 Task<> CatchUpService::run_checkpoint_loop() {
@@ -476,6 +526,9 @@ CursorState CatchUpService::capture_state() {
     (has_dropped_writes(peer) ? state.peers_with_dropped_writes : state.peers_with_copied_ranges)
         .push_back(peer);
     if (has_dropped_writes(peer)) state.lost_record_ends[peer] = get_lost_records_end(peer);
+  }
+  for (const auto& [peer, copy_count] : unconfirmed_copies_) {
+    if (!needs_repair(peer)) state.peers_with_copied_ranges.push_back(peer);
   }
   return state;
 }

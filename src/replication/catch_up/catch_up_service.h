@@ -14,6 +14,8 @@ struct CursorSnapshot {
   std::map<NodeId, LogSequence> cursors;
   // No coordinator counts an acknowledgement of a record below it any more.
   LogSequence expired_end = 0;
+  // The number of record_sent_copy() calls so far.
+  uint64_t sent_copy_count = 0;
 };
 
 // What a peer has of one core's data, in ascending order.
@@ -35,6 +37,24 @@ class CatchUpService {
   void set_repair_function(RepairFunction repair_with_peer) {
     repair_with_peer_ = std::move(repair_with_peer);
   }
+  // Catch-up delivers the marked partitions through `hooks`, which must live as long as the core.
+  void set_repair_hooks(RepairHooks& hooks) { deliveries_.set_repair_hooks(hooks); }
+
+  // A copy of a large partition holds only what this replica lacked. On another replica that could
+  // be a part of a write, so it is never replayed: the other replicas get copies of their own.
+  //
+  // Call before the copy becomes visible. It durably marks `key` for the other replicas, whose
+  // RepairHooks::deliver_partition() must wait for the installation.
+  // Errors: those of save_checkpoint().
+  Task<Result<>> mark_copied_partition(PartitionKey key);
+  // Logs `mutation` for this replica alone, and completes when it is synced.
+  // Errors: those of LocalReplica::submit_write() and of `check_precondition`, which runs in the
+  // task slice that appends the record.
+  Task<Result<>> log_copied_partition(Mutation mutation, MutationStamp stamp,
+                                      std::function<Result<>()> check_precondition);
+  // Call after `peer` may have installed a copy from this core. No replay would restore it, so the
+  // peer needs a repair if it restarts before the next confirm_snapshot().
+  void record_sent_copy(NodeId peer);
 
   // A peer that loses its newest writes must get them again. So from this call on, the log is
   // retained, and a restart resumes, not from a peer's cursor but from its last confirmed one.
@@ -61,9 +81,13 @@ class CatchUpService {
   LogSequence get_lost_records_end(NodeId peer) const {
     return deliveries_.get_lost_records_end(peer);
   }
-  // 0 unless needs_repair(peer). It changes whenever further writes are dropped.
+  bool has_marked_partitions(NodeId peer) const {
+    return deliveries_.find_partition_marks(peer) != nullptr;
+  }
+  // 0 unless needs_repair(peer). It changes whenever the peer may lack further data.
   uint64_t count_repair_marks(NodeId peer) const {
-    return needs_repair(peer) ? deliveries_.get_repair_marks().at(peer) : 0;
+    if (!needs_repair(peer)) return 0;
+    return deliveries_.get_repair_marks().at(peer) + deliveries_.get_partition_mark_count();
   }
   // Makes the cursors and the repair marks durable now.
   // Errors: not_ready: the backlog of earlier processes is still being read. disk_full, io_error.
@@ -97,6 +121,7 @@ class CatchUpService {
   void start_peer_tasks();
   Task<> run_replay(NodeId peer);
   Task<> run_repair(NodeId peer);
+  Task<Result<>> repair_marked_data(NodeId peer);
   Task<> run_checkpoint_loop();
   Task<> enforce_quota();
   CursorState capture_state();
@@ -111,6 +136,9 @@ class CatchUpService {
   std::map<NodeId, LogSequence> confirmed_cursors_;
   // The cursors up to which records were dropped for the quota without having been confirmed.
   std::map<NodeId, LogSequence> unconfirmed_drops_;
+  uint64_t sent_copy_count_ = 0;
+  // Its value after the last copy that each peer was sent, until that copy is confirmed.
+  std::map<NodeId, uint64_t> unconfirmed_copies_;
   // The default cursor of the last checkpoint, at which a new peer starts.
   LogSequence checkpoint_cursor_ = start_sequence_;
   // The end of the log at the previous tick. A peer whose cursor is below it is behind.

@@ -67,6 +67,50 @@ void DeliveryTracker::mark_for_repair(NodeId peer, RepairCause cause) {
   refresh_known_cursor(peer);
 }
 
+void DeliveryTracker::complete_repair(NodeId peer, uint64_t mark) {
+  const auto entry = repair_marks_.find(peer);
+  if (entry == repair_marks_.end() || entry->second != mark) return;
+  entry->second = 0;
+  lost_record_ends_.erase(peer);
+  if (!partition_marks_.contains(peer)) repair_marks_.erase(entry);
+}
+
+// It leaves the value in `repair_marks_` unchanged. Otherwise a repair of all ranges that copies a
+// partition would outdate itself.
+void DeliveryTracker::mark_partition(NodeId peer, const PartitionKey& key) {
+  if (repair_marks_.try_emplace(peer, 0).second) lost_record_ends_.erase(peer);
+  PartitionMarks& marks = partition_marks_[peer];
+  marks[OwnedPartitionKey::copy_from(key)] = ++partition_mark_count_;
+  if (marks.size() > kMaxMarkedPartitionCount) {
+    // The newest mark stays, because its partition is not installed yet.
+    marks.erase(std::ranges::min_element(marks, {}, &PartitionMarks::value_type::second));
+    mark_for_repair(peer, RepairCause::copied_range);
+  }
+  refresh_known_cursor(peer);
+}
+
+const DeliveryTracker::PartitionMarks* DeliveryTracker::find_partition_marks(NodeId peer) const {
+  const auto entry = partition_marks_.find(peer);
+  return entry == partition_marks_.end() ? nullptr : &entry->second;
+}
+
+void DeliveryTracker::complete_partition_repair(NodeId peer, const OwnedPartitionKey& key,
+                                                uint64_t mark) {
+  const auto marks = partition_marks_.find(peer);
+  if (marks == partition_marks_.end()) return;
+  const auto entry = marks->second.find(key);
+  if (entry == marks->second.end() || entry->second != mark) return;
+  marks->second.erase(entry);
+  if (!marks->second.empty()) return;
+  partition_marks_.erase(marks);
+  complete_repair(peer, 0);
+}
+
+void DeliveryTracker::remove_all_marks(NodeId peer) {
+  repair_marks_.erase(peer);
+  partition_marks_.erase(peer);
+}
+
 void DeliveryTracker::mark_lost_records(NodeId peer, LogSequence end) {
   mark_for_repair(peer);
   lost_record_ends_[peer] = std::max(lost_record_ends_[peer], end);

@@ -6,6 +6,7 @@
 #include "replication/delivery/peer_verification.h"
 #include "replication/delivery/pending_writes.h"
 #include "replication/delivery/stored_writes.h"
+#include "replication/messages/repair_hooks.h"
 #include "replication/routing/replica_directory.h"
 #include "storage/store.h"
 
@@ -100,8 +101,27 @@ class DeliveryTracker {
   bool has_acknowledged_writes(NodeId peer, MonotonicTime time) const {
     return peer_verification_.is_verified_since(peer, time) && !has_dropped_writes(peer);
   }
-  // The value changes with each mark_for_repair(), so a repair can tell whether it is outdated.
+  // The value changes with each mark_for_repair(), so a repair can tell whether it is outdated. It
+  // is 0 for a peer that may lack only marked partitions.
   std::map<NodeId, uint64_t>& get_repair_marks() { return repair_marks_; }
+  // Call after a repair of all ranges that started when `peer` had the value `mark`.
+  void complete_repair(NodeId peer, uint64_t mark);
+
+  // Records that `peer` may lack data of `key` that no replay will deliver. Until
+  // complete_partition_repair(), this has the effects of a mark with RepairCause::copied_range.
+  void mark_partition(NodeId peer, const PartitionKey& key);
+  // The value of a key is that of get_partition_mark_count() after it was last marked.
+  using PartitionMarks = std::map<OwnedPartitionKey, uint64_t>;
+  // Returns null if no partition is marked for `peer`.
+  const PartitionMarks* find_partition_marks(NodeId peer) const;
+  uint64_t get_partition_mark_count() const { return partition_mark_count_; }
+  // Call after a delivery of `key` to `peer` that started when `key` had the value `mark`.
+  void complete_partition_repair(NodeId peer, const OwnedPartitionKey& key, uint64_t mark);
+  void remove_all_marks(NodeId peer);
+
+  // `hooks` must live as long as the core.
+  void set_repair_hooks(RepairHooks& hooks) { repair_hooks_ = &hooks; }
+  RepairHooks& get_repair_hooks() { return *repair_hooks_; }
 
  private:
   // Reports leave with other traffic on a busy core; the delay bounds their rate.
@@ -109,6 +129,9 @@ class DeliveryTracker {
 
   // Partitions that share a slot only cause needless classic reads: about 0.2% at 50,000 writes/s.
   static constexpr size_t kLastWriteSlotCount = 65536;
+
+  // For each peer. A further partition requires a repair of all ranges.
+  static constexpr size_t kMaxMarkedPartitionCount = 256;
 
   // The low bits of a token select its preferred replica, and the high bits its core.
   static size_t get_slot_index(const PartitionKey& key) {
@@ -132,6 +155,11 @@ class DeliveryTracker {
   // Lower bounds of the cursors, by node id; 0 for a peer that is unverified or needs a repair.
   std::vector<LogSequence> known_cursors_;
   std::map<NodeId, uint64_t> repair_marks_;
+  // None is empty, and each peer is in `repair_marks_`.
+  std::map<NodeId, PartitionMarks> partition_marks_;
+  uint64_t partition_mark_count_ = 0;
+  RepairHooks default_repair_hooks_;
+  RepairHooks* repair_hooks_ = &default_repair_hooks_;
   // Has the peers with dropped writes. Valid for those in `repair_marks_`.
   std::map<NodeId, LogSequence> lost_record_ends_;
   std::set<NodeId> interrupted_peers_;  // Marked since the current streams began.
