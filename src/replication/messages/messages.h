@@ -85,23 +85,24 @@ using CheckMask = uint64_t;
 inline constexpr size_t kMaxCheckCount = 64;
 
 struct CheckHeader {
-  // The encoding adds it to the node id.
-  static constexpr uint64_t kNodeIdOffset = uint64_t{std::numeric_limits<NodeId>::max()} + 1;
+  // It is added to the node id if versions follow. A probe without keys has none.
+  static constexpr uint64_t kHasVersions = uint64_t{std::numeric_limits<NodeId>::max()} + 1;
 
   NodeId coordinator = 0;
   SenderVersions versions;
 };
 
 inline void append_check_header(ByteBuffer& output, const CheckHeader& header) {
-  append_varint(output, CheckHeader::kNodeIdOffset + header.coordinator);
+  append_varint(output, CheckHeader::kHasVersions + header.coordinator);
   append_sender_versions(output, header.versions);
 }
 
 // The caller checks reader.has_failed().
 inline CheckHeader read_check_header(ByteReader& reader) {
   const uint64_t value = reader.read_varint();
-  if (value / CheckHeader::kNodeIdOffset != 1) reader.mark_failed();
-  return {static_cast<NodeId>(value), read_sender_versions(reader)};
+  if (value >= 2 * CheckHeader::kHasVersions) reader.mark_failed();
+  return {static_cast<NodeId>(value),
+          value >= CheckHeader::kHasVersions ? read_sender_versions(reader) : SenderVersions()};
 }
 
 // A check does not depend on the key's bytes.

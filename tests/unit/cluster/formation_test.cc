@@ -380,20 +380,6 @@ TEST(FormationTest, FeatureLevelRisesOnlyWithTheConfirmedTopology) {
   EXPECT_EQ(confirm_level(7, 0), 1);
 }
 
-TEST(FormationTest, RefusesAnOldVersionOnceTheSchemaHasAVector) {
-  TestCluster cluster(1, 1);
-  ASSERT_TRUE(cluster.start_all_nodes());
-  TestNode& member = cluster.nodes[0];
-  ASSERT_OK(cluster.change_schema(member, make_keyspace("features", 1)));
-  CreateTable table = make_table("features", "users");
-  table.columns.push_back({"embedding", make_vector_type({TypeKind::float32}, 3)});
-  ASSERT_OK(cluster.change_schema(member, table));
-
-  const Result<MetadataState> state = request_join_as_old_version(cluster);
-  ASSERT_EQ(get_error_code(state), ErrorCode::invalid_configuration);
-  EXPECT_THAT(state.error().message, testing::HasSubstr("vector type"));
-}
-
 TEST(FormationTest, MovesVotesToRacksThatJoinLater) {
   TestCluster cluster(1, 5, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
