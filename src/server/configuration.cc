@@ -139,6 +139,9 @@ std::vector<Setting> build_settings() {
       define_setting("allow_fields_after_recovery", &C::allow_fields_after_recovery,
                      "Whether this node adds a field to a user type whose added fields "
                      "recover-metadata-quorum may have lost."),
+      define_setting("assume_no_disk_rollback", &C::assume_no_disk_rollback,
+                     "Whether this node's disk is never restored from a copy, so that a restart "
+                     "waits for no absent node."),
       define_setting("hot_key_rate", &C::hot_key_rate,
                      "The requests per second from which a partition's reads are coalesced, and it "
                      "may be rate-limited."),

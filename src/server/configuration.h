@@ -68,6 +68,10 @@ struct Configuration {
   uint32_t internode_send_interval_us = 600;
   bool tracked_reads = true;
   bool allow_fields_after_recovery = false;
+  // Lets a node serve after a reboot beside a dead replica. It is off because a disk that is
+  // restored from a copy may then lose writes unnoticed. Turn it on for local disks that are never
+  // imaged. See journal/design/strict-disk-verification.md.
+  bool assume_no_disk_rollback = false;
   uint32_t hot_key_rate = 4000;
   ByteSize max_backlog_size{16_GiB};
   ByteSize max_replay_rate{0};
