@@ -40,7 +40,7 @@ class RuntimeContext {
   std::optional<int> get_exit_status() const;
 
   const RuntimeOptions options;
-  const FastClock clock = FastClock::calibrate_clock();
+  const FastClock clock;  // Each core has a copy.
   WorkerThread auxiliary_thread;
   // An unreachable name server blocks this thread for tens of seconds.
   WorkerThread resolver_thread;
@@ -92,7 +92,7 @@ class UringBackend final : public Backend {
 
   RuntimeContext& context_;
   CoreLinks& links_;
-  const FastClock clock_;
+  FastClock clock_;
   Core core_;
   IoRing ring_;
   UringFileDriver file_driver_{ring_, links_.file_client, context_.options.disk_batching_interval};
