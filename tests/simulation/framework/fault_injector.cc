@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "simulation/framework/cancelled_replacement.h"
+#include "simulation/framework/clock_steps.h"
 #include "simulation/framework/long_outages.h"
 #include "simulation/framework/node_suspension.h"
 #include "simulation/framework/replica_divergence.h"
@@ -20,6 +21,7 @@ constexpr int kKeysPerInterval = 2;
 int get_max_count_per_seed(FaultKind kind) {
   using enum FaultKind;
   if (kind == batch_outage || kind == cancelled_replacement) return 1;
+  if (kind == clock_step) return 2;
   if (kind == suspension || kind == write_overload || kind == disk_exhaustion || kind == disk_clone)
     return 3;
   return kind == table_change ? 6 : std::numeric_limits<int>::max();
@@ -51,6 +53,14 @@ Result<> FaultInjector::advance_round() {
   const FaultKind kind = settings_.fault_kinds[random_.draw_below(settings_.fault_kinds.size())];
   if (++counts_by_kind_[kind] > get_max_count_per_seed(kind)) return {};
   ++fault_count_;
+  if (kind == FaultKind::clock_step) {
+    log_info("round {}: clock_step", round_);
+    const auto is_idle = [&] {
+      return workload_.get_pending_count() + inserts_.get_pending_count() == 0;
+    };
+    if (!simulation_.run_until(is_idle, 10 * settings_.request_timeout)) return {};
+    return step_clocks(*this, cluster_, settings_);
+  }
   if (kind == FaultKind::address_reuse) return addresses_.reuse_address();
   if (kind == FaultKind::cancelled_replacement)
     return cancel_replacement(*this, cluster_, settings_);

@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "simulation/framework/clock_steps.h"
 #include "simulation/framework/fault_injector.h"
 #include "simulation/framework/purge_checker.h"
 #include "simulation/framework/replica_inspector.h"
@@ -86,8 +87,10 @@ class Scenario {
   }
 
   Result<> form_cluster() {
+    set_initial_clock_errors(cluster_, settings_);
     cluster_.start_all_nodes();
     RETURN_IF_ERROR(retry_until_success("cluster", [this] { return check_nodes_serve(); }));
+    correct_initial_clock_errors(cluster_, settings_);
     RETURN_IF_ERROR(simulation_.run_task(
         cluster_.get_client_machine(), [this] { return workload_.set_up(cluster_.list_hosts()); }));
     RETURN_IF_ERROR(

@@ -23,7 +23,7 @@ double get_fault_probability(FaultKind kind) {
   if (kind == cancelled_replacement) return 0.8;
   if (kind == address_change || kind == address_reuse) return 0.25;
   const bool is_slow = is_disk_loss(kind) || kind == replica_divergence || kind == table_change ||
-                       kind == disk_exhaustion;
+                       kind == disk_exhaustion || kind == clock_step;
   return is_slow ? 0.2 : 0.4;
 }
 
@@ -45,6 +45,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "link_delay",
       "connection_reset",
       "clock_skew",
+      "clock_step",
       "slow_disk",
       "flush",
       "compaction",
@@ -141,7 +142,9 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
          kind == FaultKind::address_reuse) &&
         !settings.has_topology_changes() && !faults.is_exact)
       continue;
-    Random& kind_random = is_address_fault(kind) ? address_random : random;
+    Random clock_random(Random{random}());
+    Random& other_random = kind == FaultKind::clock_step ? clock_random : random;
+    Random& kind_random = is_address_fault(kind) ? address_random : other_random;
     if ((kind_random.draw_bool(get_fault_probability(kind)) || faults.is_exact) &&
         std::ranges::count(faults.kinds, kind) > 0) {
       settings.fault_kinds.push_back(kind);

@@ -24,6 +24,7 @@ enum class FaultKind : uint8_t {
   link_delay,
   connection_reset,
   clock_skew,
+  clock_step,  // See step_clocks().
   slow_disk,
   flush,
   compaction,
