@@ -6,6 +6,7 @@
 
 #include "cql/value/exact_key.h"
 #include "cql/value/number.h"
+#include "cql/value/temporal.h"
 #include "cql/value/value_order.h"
 #include "model/cell_merge.h"
 #include "model/cql_value.h"
@@ -30,6 +31,22 @@ bool is_deletion_of_unset_element(const ColumnOperation& operation,
   return operation.value.kind == Term::Kind::null && operation.key.kind == Term::Kind::marker &&
          context.bound_values[operation.key.index].is_unset() &&
          operation.column->type.kind != TypeKind::map;
+}
+
+// Cassandra identifies a list element by a timeuuid. The paths have the order of the timeuuids, and
+// sort among those of appends by their time. They omit the last four bits of the node id.
+Result<ByteBuffer> make_timeuuid_list_path(Bytes timeuuid) {
+  constexpr int64_t kTicksPerMicrosecond = 10;
+  constexpr uint64_t kByteSignBits = 0x8080808080808080;
+  const int64_t ticks = timeuuid.empty() ? 0 : get_timeuuid_ticks(timeuuid);
+  const int64_t order = ticks / kTicksPerMicrosecond;
+  if (order <= UINT32_MAX) {
+    return make_invalid_error("the timeuuid of a list element must be after 1970-01-01");
+  }
+  const uint64_t suffix = static_cast<uint64_t>(ticks % kTicksPerMicrosecond) << 60 |
+                          (load_big_endian<uint64_t>(timeuuid.data() + 8) ^ kByteSignBits) >> 4;
+  return make_list_path({order, static_cast<uint32_t>(suffix >> 32)},
+                        static_cast<uint32_t>(suffix));
 }
 
 }  // namespace
@@ -91,7 +108,10 @@ Result<> CellCollector::apply_multi_cell_operation(const ColumnOperation& operat
   if (operation.kind == Kind::assign_element) {
     ASSIGN_OR_RETURN(const Bytes key,
                      evaluate_required_term(operation.key, context, "element key"));
-    if (column.type.is_collection()) {
+    if (column.type.kind == TypeKind::list) {
+      ASSIGN_OR_RETURN(ByteBuffer path, make_timeuuid_list_path(key));
+      add_cell(column, arena_.store_buffer(std::move(path)), value);
+    } else if (column.type.is_collection()) {
       RETURN_IF_ERROR(charge_key_encoding(column.type.parameters[0], key, context.work_bytes));
       add_keyed_element(column, key, value);
     } else {

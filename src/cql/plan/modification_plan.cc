@@ -50,6 +50,13 @@ Result<ColumnOperation> compile_target(const Expression& target, TermCompiler& c
     return operation;
   }
   const bool is_list = type.kind == TypeKind::list;
+  if (const Expression& key = target.operands[1];
+      is_list && key.kind == ExpressionKind::function_call &&
+      key.text == "scylla_timeuuid_list_index" && key.operands.size() == 1) {
+    ASSIGN_OR_RETURN(operation.key, compiler.compile_term(key.operands[0], {TypeKind::timeuuid},
+                                                          fmt::format("idx({})", column->name)));
+    return operation;
+  }
   if (is_list) operation.kind = Kind::assign_list_element;
   ASSIGN_OR_RETURN(operation.key,
                    compiler.compile_term(target.operands[1],

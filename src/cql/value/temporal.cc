@@ -325,11 +325,15 @@ void append_timeuuid_bound(ByteBuffer& output, int64_t milliseconds, bool is_max
                   has_greatest_low_bits ? 0x7f7f7f7f7f7f7f7f : 0x8080808080808080);
 }
 
-int64_t get_timeuuid_milliseconds(Bytes value) {
+int64_t get_timeuuid_ticks(Bytes value) {
   const uint64_t time = load_big_endian<uint32_t>(value.data()) |
                         uint64_t{load_big_endian<uint16_t>(value.data() + 4)} << 32 |
                         (load_big_endian<uint16_t>(value.data() + 6) & uint64_t{0x0fff}) << 48;
-  return divide_floor(static_cast<int64_t>(time) - kTimeuuidEpochTicks, kTicksPerMillisecond);
+  return static_cast<int64_t>(time) - kTimeuuidEpochTicks;
+}
+
+int64_t get_timeuuid_milliseconds(Bytes value) {
+  return divide_floor(get_timeuuid_ticks(value), kTicksPerMillisecond);
 }
 
 }  // namespace widecore::cql

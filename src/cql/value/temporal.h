@@ -55,7 +55,8 @@ void append_timeuuid(ByteBuffer& output, int64_t ticks, uint64_t low_bits);
 // Appends the least or greatest timeuuid of a millisecond. For one before 1582-10-15 or after
 // 5236-03-31, which no timeuuid has, it appends the least or the greatest of all.
 void append_timeuuid_bound(ByteBuffer& output, int64_t milliseconds, bool is_maximum);
-// `value` has 16 bytes.
+// `value` has 16 bytes. Both count from 1970.
+int64_t get_timeuuid_ticks(Bytes value);
 int64_t get_timeuuid_milliseconds(Bytes value);
 
 }  // namespace widecore::cql
