@@ -30,6 +30,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_snapshot_command(),
       make_restore_command(),
       make_check_restore_command(),
+      make_hold_purging_command(),
       make_list_snapshots_command(),
       make_delete_snapshot_command(),
       make_reload_certificates_command(),

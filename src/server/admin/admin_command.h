@@ -71,6 +71,7 @@ AdminCommand make_reload_certificates_command();
 AdminCommand make_snapshot_command();
 AdminCommand make_restore_command();
 AdminCommand make_check_restore_command();
+AdminCommand make_hold_purging_command();
 AdminCommand make_list_snapshots_command();
 AdminCommand make_delete_snapshot_command();
 AdminCommand make_decommission_command();
