@@ -1,47 +1,26 @@
 """Compares three widecore nodes with Apache Cassandra. docs/cql.md describes how to run it."""
 
 import os
-import subprocess
 from collections.abc import Iterator
-from pathlib import Path
 from random import Random
 
 import pytest
-from cassandra.cluster import Cluster, Session
 
+from differential.cassandra_cluster import SEED_COUNT, requires_cassandra, run_cassandra
 from differential.client import Answer, Request
 from differential.comparison import open_keyspace, run_seeds
 from differential.known_differences import Difference, explain_difference
 from differential.recorded_answers import check_recorded_answers
 from differential.schemas import Table
-from harness.cluster import (
-    ADDRESS_PREFIX,
-    REPOSITORY_ROOT,
-    LocalCluster,
-    create_keyspace,
-    reserve_slot,
-)
-from harness.migration import check_live_migration
+from harness.cluster import LocalCluster
 
-SEED_COUNT = int(os.environ.get("WIDECORE_DIFFERENTIAL_SEEDS", "0"))
 FIRST_SEED = int(os.environ.get("WIDECORE_DIFFERENTIAL_FIRST_SEED", "0"))
-requires_cassandra = pytest.mark.skipif(
-    SEED_COUNT == 0, reason="WIDECORE_DIFFERENTIAL_SEEDS is not set"
-)
 
 
 @pytest.fixture(scope="module")
 def cassandra_address(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
-    script = REPOSITORY_ROOT / "scripts/cassandra.sh"
-    directory: list[str | Path] = ["--directory", tmp_path_factory.mktemp("cassandra")]
-    with reserve_slot() as slot:
-        prefix = f"{ADDRESS_PREFIX}{slot}"
-        try:
-            options = ["--address-prefix", prefix, "--commitlog-sync", "periodic"]
-            subprocess.run([script, "start", *directory, *options], check=True)
-            yield f"{prefix}1"
-        finally:
-            subprocess.run([script, "stop", *directory], check=True)
+    with run_cassandra(tmp_path_factory.mktemp("cassandra"), node_count=1) as cassandra:
+        yield cassandra.addresses[0]
 
 
 def test_widecore_gives_the_recorded_answers(shared_cluster: LocalCluster) -> None:
@@ -79,11 +58,3 @@ def test_random_statements_have_equal_answers(
     print(report.format_text())
     assert not report.differences
     assert report.outcomes["equal rows"] > report.outcomes.total() / 10
-
-
-@requires_cassandra
-def test_migration_from_cassandra(cassandra_address: str, session: Session, tmp_path: Path) -> None:
-    with Cluster([cassandra_address]) as driver:
-        source = driver.connect()
-        create_keyspace(source, "migration", replication_factor=1)
-        check_live_migration(source, session, tmp_path)

@@ -20,6 +20,7 @@ def test_copy_refuses_nodes_that_disagree_on_the_columns(
         result = run_widecore(
             *("migrate", "copy", "--source-hosts", first.address, "--target-hosts", first.address),
             *("--table=ks.records", "--target-table=ks.new", "--checkpoint", tmp_path / "file"),
+            *("--source-is-read-only", "--row-markers=all"),
             check=False,
         )
     assert result.returncode == 1 and "disagree on the columns" in result.stderr

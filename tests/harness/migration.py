@@ -1,12 +1,9 @@
-"""A migration under dual writes, from any CQL server to widecore."""
+"""Random tables and statements for the tests of `widecore migrate`."""
 
 import itertools
 import subprocess
-import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from collections.abc import Iterable
 from pathlib import Path
 from random import Random
 
@@ -15,105 +12,130 @@ from cassandra.concurrent import execute_concurrent
 
 from harness.cluster import BINARY, run_widecore, select_rows
 
-PARTITION_COUNT = 400
-SCHEMA = [
-    'CREATE TYPE point (x int, "Y" text)',
-    'CREATE TABLE events (p int, q text, c int, s text STATIC, tags set<int> STATIC, "Value" blob,'
-    " n int, m map<text, int>, l list<int>, u point, f frozen<map<int, point>>, v vector<float, 2>,"
-    " PRIMARY KEY ((p, q), c)) WITH CLUSTERING ORDER BY (c DESC) AND default_time_to_live = 90000",
-]
-QUERY = (
-    'SELECT p, c, s, tags, "Value", n, m, l, u, toJson(f), v, writetime(s), writetime(tags),'
-    " writetime(n), writetime(m), writetime(u.x), writetime(v) FROM events"
-)
+CLUSTERING_VALUES = range(3)
+TTL_TOLERANCE_S = 3
 
 
-def generate_statement(random: Random, timestamp: int) -> str:
-    p, c, n = random.randrange(PARTITION_COUNT), random.randrange(6), random.randrange(4)
+def create_events_table(session: Session, list_type: str = "list<int>") -> None:
+    session.execute('CREATE TYPE "Point" (x int, "Y" text)')
+    session.execute(
+        "CREATE TABLE events (p int, q text, a smallint, b int, c int, s text STATIC,"
+        f' tags set<int> STATIC, "Value" blob, n int, m map<text, int>, l {list_type}, u "Point",'
+        ' f frozen<map<int, "Point">>, v vector<float, 2>, PRIMARY KEY ((p, q), a, b, c))'
+        " WITH CLUSTERING ORDER BY (a DESC, b ASC, c DESC) AND default_time_to_live = 90000"
+    )
+
+
+def generate_statement(random: Random, partition_count: int, timestamp: int, ttl: int) -> str:
+    """Returns a write of any kind of cell, row marker or tombstone, except a list element."""
+    p, n = random.randrange(partition_count), random.randrange(4)
+    a, b, c = random.choices(CLUSTERING_VALUES, k=3)
     partition = f"p = {p} AND q = 'q'"
-    row = f"{partition} AND c = {c}"
-    using = f"USING TIMESTAMP {timestamp}"
-    using_ttl = f"{using} AND TTL {random.choice([0, 5000, 70000])}"
-    update = f"UPDATE events {using_ttl} SET"
-    insert = (
-        'INSERT INTO events (p, q, c, "Value", n, m, l, u, f, v) VALUES'
-        f" ({p}, 'q', {c}, 0x{'ab' * n}, {n}, {{'a': {n}, 'b': 2}}, [{n}, 1, {n}], {{x: {n}}},"
-        f" {{1: {{x: {n}}}}}, [{n}, 0.5]) {using_ttl}"
+    row = f"{partition} AND a = {a} AND b = {b} AND c = {c}"
+    using = f"USING TIMESTAMP {timestamp} AND TTL {ttl}"
+    update = f"UPDATE events {using} SET"
+    deletion = f"FROM events USING TIMESTAMP {timestamp} WHERE"
+    operator = random.choice(["<", "<=", ">", ">="])
+    key = f"{p}, 'q', {a}, {b}, {c}"
+    writes = [
+        f'INSERT INTO events (p, q, a, b, c, "Value", n, m, l, u, f, v) VALUES ({key},'
+        f" 0x{'ab' * n}, {n}, {{'0': {n}, '1': 2}}, [{n}, 1, {n}], {{x: {n}}}, {{1: {{x: {n}}}}},"
+        f" [{n}, 0.5]) {using}",
+        f"INSERT INTO events (p, q, a, b, c) VALUES ({key}) {using}",
+        f"{update} n = {n}, m['{n}'] = {n} WHERE {row}",
+        f"{update} u.\"Y\" = '{n}' WHERE {row}",
+        f"{update} s = '{n}', tags = tags + {{{n}}} WHERE {partition}",
+    ]
+    deletions = [
+        f"{update} tags = tags - {{{n}}} WHERE {partition}",
+        f"DELETE {random.choice(['s', 'tags'])} {deletion} {partition}",
+        f"DELETE n, m['{n}'], u.\"Y\" {deletion} {row}",
+        f"DELETE m, l, u {deletion} {row}",
+        f"DELETE {deletion} {row}",
+        f"DELETE {deletion} {partition} AND a = {a}",
+        f"DELETE {deletion} {partition} AND a {operator} {a}",
+        f"DELETE {deletion} {partition} AND a = {a} AND b {operator} {b}",
+        f"DELETE {deletion} {partition} AND a = {a} AND b = {b} AND c {operator} {c}",
+        f"DELETE {deletion} {partition} AND (a, b, c) {operator} ({a}, {b}, {c})",
+        f"BEGIN BATCH DELETE {deletion} {partition} AND a < {a};"
+        f" DELETE {deletion} {partition} AND a >= {a}; APPLY BATCH",
+        f"DELETE {deletion} {partition}",
+    ]
+    return random.choice(writes if random.random() < 0.7 else deletions)
+
+
+def execute_statements(session: Session, statements: Iterable[str]) -> None:
+    execute_concurrent(session, [(statement, ()) for statement in statements], concurrency=20)
+
+
+def generate_history(random: Random, partition_count: int, timestamps: Iterable[int]) -> list[str]:
+    return [
+        generate_statement(random, partition_count, timestamp, random.choice([0, 5000, 70000]))
+        for timestamp in timestamps
+    ]
+
+
+def list_ttls(session: Session) -> list[int]:
+    rows = select_rows(session, "SELECT ttl(n), ttl(s), ttl(m), ttl(l) FROM events")
+    return [
+        ttl or 0
+        for value in itertools.chain.from_iterable(rows)
+        for ttl in (value if isinstance(value, list) else [value])
+    ]
+
+
+def check_equal_events(source: Session, target: Session, min_row_count: int) -> None:
+    query = (
+        'SELECT p, a, b, c, s, tags, "Value", n, m, l, u, toJson(f), v, writetime(s),'
+        " writetime(tags), writetime(n), writetime(m), writetime(l), writetime(u.x), writetime(v)"
+        " FROM events"
     )
-    return random.choice(
-        [insert] * 6
-        + [
-            f"{update} n = {n}, m['{n}'] = {n} WHERE {row}",
-            f"{update} u.\"Y\" = '{n}' WHERE {row}",
-            f"{update} s = '{n}', tags = tags + {{{n}}} WHERE {partition}",
-            f"{update} tags = tags - {{{n}}} WHERE {partition}",
-            f"DELETE n, m['a'], l FROM events {using} WHERE {row}",
-            f"DELETE FROM events {using} WHERE {row}",
-            f"DELETE FROM events {using} WHERE {partition} AND c > {c}",
-            f"DELETE FROM events {using} WHERE {partition}",
-        ]
-    )
+    expected_rows = select_rows(source, query)
+    assert len(expected_rows) >= min_row_count
+    assert select_rows(target, query) == expected_rows
+    start_time = time.monotonic()
+    expected_ttls, actual_ttls = list_ttls(source), list_ttls(target)
+    tolerance_s = TTL_TOLERANCE_S + time.monotonic() - start_time
+    for expected, actual in zip(expected_ttls, actual_ttls, strict=True):
+        assert abs(expected - actual) <= tolerance_s
 
 
-@contextmanager
-def run_dual_writes(source: Session, target: Session) -> Iterator[None]:
-    is_stopping = threading.Event()
-
-    def write_until_stopped() -> int:
-        random = Random(1)
-        count = 0
-        while not is_stopping.is_set():
-            count += 1
-            statement = generate_statement(random, time.time_ns() // 1000)
-            source.execute(statement)
-            target.execute(statement)
-        return count
-
-    with ThreadPoolExecutor(1) as executor:
-        writer = executor.submit(write_until_stopped)
-        try:
-            yield
-        finally:
-            is_stopping.set()
-        assert writer.result() > 0
-
-
-def check_live_migration(source: Session, target: Session, directory: Path) -> None:
-    """Both sessions are in empty keyspaces. The copy is killed once, and resumed."""
-    for session, statement in itertools.product((source, target), SCHEMA):
-        session.execute(statement)
-    random = Random(0)
-    execute_concurrent(source, [(generate_statement(random, 1000 + i), ()) for i in range(3000)])
-    source.execute("INSERT INTO events (p, q, c) VALUES (-1, 'q', 0) USING TTL 0")
-    checkpoint = directory / "checkpoint"
-    options = [
+def list_table_options(source: Session, target: Session, directory: Path) -> list[str]:
+    return [
         f"--source-hosts={source.cluster.contact_points[0]}",
         f"--target-hosts={target.cluster.contact_points[0]}",
         f"--table={source.keyspace}.events",
         f"--target-table={target.keyspace}.events",
-        f"--checkpoint={checkpoint}",
-        "--page-size=3",
+        f"--checkpoint={directory / 'checkpoint'}",
     ]
-    copy = ["migrate", "copy", *options, "--allow-lists", "--key-only-ttl=0"]
-    with run_dual_writes(source, target):
-        command = [str(BINARY), *copy, "--max-rows-per-second=20"]
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-            assert process.stderr is not None
-            progress = next(line for line in process.stderr if "s left" in line)
-            process.kill()
-        result = run_widecore(*copy, "--max-rows-per-second=500")
-        resumed_percent = float(result.stderr.removeprefix("Resuming at ").partition("%")[0])
-        assert resumed_percent >= float(progress.partition("%")[0])
-        assert not checkpoint.exists()
-        assert " 0 differ" in run_widecore("migrate", "compare", *options).stdout
+
+
+def run_interrupted_migration(*arguments: str) -> None:
+    """Kills the command once it has made progress, and runs it again to its end."""
+    command = [str(BINARY), "migrate", *arguments, "--page-size=3"]
+    with subprocess.Popen(
+        [*command, "--max-rows-per-second=20"], stderr=subprocess.PIPE, text=True
+    ) as process:
+        assert process.stderr is not None
+        progress = next(line for line in process.stderr if " s left" in line or "error" in line)
+        process.kill()
+    assert " s left" in progress
+    result = run_widecore(*command[1:], "--max-rows-per-second=2000")
+    resumed_percent = float(result.stderr.removeprefix("Resuming at ").partition("%")[0])
+    assert resumed_percent >= float(progress.partition("%")[0])
+
+
+def check_interrupted_copy(source: Session, target: Session, directory: Path) -> None:
+    """Both sessions are in empty keyspaces."""
+    partition_count = 200
+    for session in (source, target):
+        create_events_table(session)
+    source.execute("ALTER TABLE events WITH default_time_to_live = 0")
+    execute_statements(source, generate_history(Random(0), partition_count, range(1000, 3000)))
+    options = list_table_options(source, target, directory)
+    copy_arguments = ("copy", *options, "--source-is-read-only", "--row-markers=all")
+    run_interrupted_migration(*copy_arguments)
+    assert not (directory / "checkpoint").exists()
     assert " 0 differ, 0 changed" in run_widecore("migrate", "compare", *options).stdout
-    expected_rows = select_rows(source, QUERY)
-    assert len(expected_rows) > PARTITION_COUNT
-    assert select_rows(target, QUERY) == expected_rows
-    ttl_query = "SELECT ttl(n), ttl(s) FROM events"
-    for expected, actual in zip(
-        *(select_rows(s, ttl_query) for s in (source, target)), strict=True
-    ):
-        assert [ttl and round(ttl, -3) for ttl in actual] == [
-            ttl and round(ttl, -3) for ttl in expected
-        ]
+    run_widecore("migrate", *copy_arguments)
+    check_equal_events(source, target, min_row_count=partition_count)

@@ -4,6 +4,7 @@ import struct
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
+from uuid import UUID, uuid4
 
 import pytest
 from cassandra import InvalidRequest
@@ -20,13 +21,20 @@ from harness.cluster import (
 from harness.formats import replace_checksummed_bytes
 from harness.frames import encode_bytes
 from harness.known_issues import assert_promise, expect_failure
-from harness.migration import check_live_migration
+from harness.migration import check_interrupted_copy
 from harness.rewriting_proxy import run_rewriting_proxy
 
 
 def run_migrate(
-    session: Session, command: str, directory: Path, *options: str, target: str = "new"
+    session: Session,
+    command: str,
+    directory: Path,
+    *options: str,
+    target: str = "new",
+    row_markers: str = "all",
 ) -> subprocess.CompletedProcess[str]:
+    if command == "copy":
+        options += ("--source-is-read-only", f"--row-markers={row_markers}")
     host = session.cluster.contact_points[0]
     return run_widecore(
         *("migrate", command, "--source-hosts", host, "--target-hosts", host),
@@ -43,31 +51,27 @@ def create_tables(session: Session, columns: str, target_columns: str | None = N
     session.execute(f"CREATE TABLE new (p int PRIMARY KEY, {target_columns or columns})")
 
 
-def check_both_tables(session: Session, expected_rows: list[tuple[object, ...]]) -> None:
-    assert select_rows(session, "SELECT * FROM old") == expected_rows
-    target_rows = select_rows(session, "SELECT * FROM new")
-    assert_promise(target_rows == expected_rows, f"target_rows={target_rows}")
-
-
-def test_copy_resumes_under_dual_writes(
+def test_copy_resumes_after_a_kill(
     shared_cluster: LocalCluster, session: Session, tmp_path: Path
 ) -> None:
     target = shared_cluster.open_session()
     create_keyspace(target, "target")
-    check_live_migration(session, target, tmp_path)
+    check_interrupted_copy(session, target, tmp_path)
 
 
 def test_copy_starts_again_after_a_truncate_of_the_target(session: Session, tmp_path: Path) -> None:
     create_tables(session, "v int")
     for p in range(20):
         session.execute(f"INSERT INTO old (p, v) VALUES ({p}, 0)")
-    # A row without values stops the copy in the last of the ranges.
+    # With a default TTL, a row without values stops the copy in the last of the ranges.
+    session.execute("ALTER TABLE old WITH default_time_to_live = 5000")
     last_key = select_rows(session, "SELECT p FROM old")[-1][0]
     session.execute(f"DELETE v FROM old WHERE p = {last_key}")
     assert "resumes from" in run_migrate(session, "copy", tmp_path, "--scans=1").stderr
     assert "Resuming" in run_migrate(session, "copy", tmp_path, "--scans=1").stderr
     session.execute("TRUNCATE new")
-    assert run_migrate(session, "copy", tmp_path, "--key-only-ttl=0").returncode == 0
+    session.execute("ALTER TABLE old WITH default_time_to_live = 0")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
     assert select_rows(session, "SELECT * FROM new") == select_rows(session, "SELECT * FROM old")
 
 
@@ -78,7 +82,7 @@ def test_resumption_notices_a_truncate_of_a_table_with_only_key_columns(
         session.execute(f"CREATE TABLE {table} (p int PRIMARY KEY)")
     for p in range(20):
         session.execute(f"INSERT INTO old (p) VALUES ({p})")
-    assert run_migrate(session, "copy", tmp_path, "--key-only-ttl=0").returncode == 0
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
     # The second difference stops the comparison near the end of the ring.
     for (p,) in select_rows(session, "SELECT p FROM old")[-2:]:
         session.execute(f"DELETE FROM new WHERE p = {p}")
@@ -137,7 +141,6 @@ def test_compare_reports_each_kind_of_difference(session: Session, tmp_path: Pat
         ("v int", "v bigint", "new", "has no column v int; create the target from DESCRIBE"),
         ("v int", None, "absent", "absent does not exist"),
         ("v int", None, "old", "are the same table"),
-        ("v list<int>", None, "new", "use --allow-lists"),
         ("v int", None, "new", 'row {"p": 1} has only a primary key'),
     ],
 )
@@ -146,7 +149,7 @@ def test_copy_refuses_what_it_cannot_carry(
 ) -> None:
     create_tables(session, columns, target_columns)
     session.execute("INSERT INTO old (p) VALUES (1) USING TTL 5000")
-    result = run_migrate(session, "copy", tmp_path, target=target)
+    result = run_migrate(session, "copy", tmp_path, target=target, row_markers="none")
     assert result.returncode == 1 and message in result.stderr
     assert select_rows(session, "SELECT p FROM new") == []
 
@@ -158,10 +161,9 @@ def test_options_replace_what_cql_cannot_read(session: Session, tmp_path: Path) 
             f"UPDATE old USING TIMESTAMP {timestamp} SET s += {{{timestamp}}}, l += [1] WHERE p = 1"
         )
     query = "SELECT writetime(s), writetime(l) FROM new"
-    options = ["--allow-lists", "--no-row-markers"]
-    run_migrate(session, "copy", tmp_path, *options, "--collection-timestamp=5")
+    run_migrate(session, "copy", tmp_path, "--collection-timestamp=5", row_markers="none")
     assert select_rows(session, query) == [([5, 5], [5, 5])]
-    assert "1 lists had elements" in run_migrate(session, "copy", tmp_path, *options).stdout
+    assert run_migrate(session, "copy", tmp_path, row_markers="none").returncode == 0
     assert select_rows(session, query) == [([10, 20], [20, 20])]
     session.execute("DELETE s, l FROM new WHERE p = 1")
     assert select_rows(session, query) == []
@@ -177,6 +179,7 @@ def test_copy_outlasts_an_outage(cluster: LocalCluster, tmp_path: Path) -> None:
     host = cluster.nodes[0].address
     command = [str(BINARY), "migrate", "copy", "--table=ks.old", "--target-table=ks.new"]
     command += [f"--source-hosts={host}", f"--target-hosts={host}", "--target-consistency=ALL"]
+    command += ["--source-is-read-only", "--row-markers=all"]
     with subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as process:
         assert process.stderr is not None
         assert any(line.startswith("Retrying") for line in process.stderr)
@@ -187,108 +190,100 @@ def test_copy_outlasts_an_outage(cluster: LocalCluster, tmp_path: Path) -> None:
     assert select_rows(session, "SELECT * FROM new") == select_rows(session, "SELECT * FROM old")
 
 
-def test_copy_keeps_the_row_marker_of_a_dual_write(session: Session, tmp_path: Path) -> None:
-    create_tables(session, "v int")
-    for table in ("old", "new"):
-        session.execute(f"INSERT INTO {table} (p) VALUES (1) USING TIMESTAMP 10")
-        session.execute(f"UPDATE {table} USING TIMESTAMP 20 AND TTL 3 SET v = 0 WHERE p = 1")
-    assert run_migrate(session, "copy", tmp_path, "--key-only-ttl=0").returncode == 0
-    wait_until(lambda: select_rows(session, "SELECT * FROM new") != [(1, 0)], "v has expired")
-    assert select_rows(session, "SELECT * FROM new") == [(1, None)]
-
-
-def copy_expiring_row(session: Session, tmp_path: Path) -> None:
-    """Copies an INSERT that has reached only the source, and waits until its value expires."""
-    session.execute("INSERT INTO old (p, v) VALUES (1, 2) USING TIMESTAMP 20 AND TTL 8")
-    assert run_migrate(session, "copy", tmp_path).returncode == 0
-    wait_until(lambda: select_rows(session, "SELECT * FROM new") != [(1, 2)], "v has expired")
-
-
-def test_second_copy_replaces_the_assumed_row_marker(session: Session, tmp_path: Path) -> None:
-    create_tables(session, "v int")
-    session.execute("INSERT INTO old (p, v) VALUES (1, 1) USING TIMESTAMP 10 AND TTL 86400")
-    assert run_migrate(session, "copy", tmp_path).returncode == 0
-    copy_expiring_row(session, tmp_path)
-    assert select_rows(session, "SELECT * FROM new") == []
-
-
-@expect_failure("CQL cannot tell an INSERT from an UPDATE, which keeps the row marker")
-def test_copy_replaces_the_marker_of_an_older_dual_write(session: Session, tmp_path: Path) -> None:
-    create_tables(session, "v int")
-    for table in ("old", "new"):
-        session.execute(f"INSERT INTO {table} (p, v) VALUES (1, 1) USING TIMESTAMP 10")
-    copy_expiring_row(session, tmp_path)
-    assert_promise(select_rows(session, "SELECT * FROM new") == [], "the row has not expired")
-
-
-@expect_failure("CQL cannot read a row marker, so the copy assumes one")
-def test_copy_adds_no_marker_to_an_updated_row(session: Session, tmp_path: Path) -> None:
-    create_tables(session, "v int")
-    session.execute("UPDATE old SET v = 1 WHERE p = 1")
-    assert run_migrate(session, "copy", tmp_path).returncode == 0
-    for table in ("old", "new"):
-        session.execute(f"DELETE v FROM {table} WHERE p = 1")
-    check_both_tables(session, expected_rows=[])
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--row-markers=all"], "--source-is-read-only is required"),
+        (["--row-markers=all", "--source-is-read-only=false"], "source-is-read-only"),
+        (["--source-is-read-only"], "--row-markers is required"),
+        (["--source-is-read-only", "--row-markers=some"], "some not in {all,none}"),
+    ],
+)
+def test_copy_requires_both_assertions(session: Session, options: list[str], message: str) -> None:
+    host = session.cluster.contact_points[0]
+    hosts = ("--source-hosts", host, "--target-hosts", host)
+    result = run_widecore("migrate", "copy", "--table=ks.old", *hosts, *options, check=False)
+    assert result.returncode != 0 and message in result.stderr
 
 
 @pytest.mark.parametrize(
-    ("ttl", "updated_tables"), [(0, ["old"]), (0, ["old", "new"]), (86400, ["old", "new"])]
+    ("row_markers", "expected_rows"), [("all", [(1, None), (2, None)]), ("none", [])]
 )
-def test_second_copy_keeps_the_row_marker_after_an_update(
-    session: Session, tmp_path: Path, ttl: int, updated_tables: list[str]
+def test_copy_writes_the_asserted_row_markers_even_if_the_assertion_is_false(
+    session: Session, tmp_path: Path, row_markers: str, expected_rows: list[tuple[int, None]]
 ) -> None:
     create_tables(session, "v int")
-    session.execute(f"INSERT INTO old (p, v) VALUES (1, 1) USING TIMESTAMP 10 AND TTL {ttl}")
-    assert run_migrate(session, "copy", tmp_path).returncode == 0
-    for table in updated_tables:
-        session.execute(f"UPDATE {table} USING TIMESTAMP 20 AND TTL 6 SET v = 2 WHERE p = 1")
-    assert run_migrate(session, "copy", tmp_path).returncode == 0
-    wait_until(lambda: select_rows(session, "SELECT * FROM old") != [(1, 2)], "old.v has expired")
-    wait_until(lambda: select_rows(session, "SELECT * FROM new") != [(1, 2)], "new.v has expired")
-    check_both_tables(session, expected_rows=[(1, None)])
+    session.execute("INSERT INTO old (p, v) VALUES (1, 1)")
+    session.execute("UPDATE old SET v = 2 WHERE p = 2")
+    assert run_migrate(session, "copy", tmp_path, row_markers=row_markers).returncode == 0
+    assert select_rows(session, "SELECT * FROM new") == [(1, 1), (2, 2)]
+    session.execute("DELETE v FROM new WHERE p IN (1, 2)")
+    assert select_rows(session, "SELECT * FROM new") == expected_rows
 
 
-def test_first_copy_adds_a_row_marker_beside_a_dual_update(
+def test_copied_row_marker_has_the_timestamp_and_ttl_of_the_oldest_value(
     session: Session, tmp_path: Path
 ) -> None:
-    create_tables(session, "v int")
-    session.execute("INSERT INTO old (p, v) VALUES (1, 1) USING TIMESTAMP 10 AND TTL 86400")
-    for table in ("old", "new"):
-        session.execute(f"UPDATE {table} USING TIMESTAMP 20 AND TTL 86400 SET v = 2 WHERE p = 1")
+    create_tables(session, "v int, w int")
+    for p, ttl in ((1, 6), (2, 0), (3, 0)):
+        session.execute(f"INSERT INTO old (p, v) VALUES ({p}, 1) USING TIMESTAMP 10 AND TTL {ttl}")
+    session.execute("UPDATE old USING TIMESTAMP 20 AND TTL 6 SET w = 2 WHERE p IN (2, 3)")
     assert run_migrate(session, "copy", tmp_path).returncode == 0
-    for table in ("old", "new"):
-        session.execute(f"DELETE v FROM {table} WHERE p = 1")
-    check_both_tables(session, expected_rows=[(1, None)])
+    session.execute("DELETE v FROM new WHERE p = 2")
+    session.execute("DELETE FROM new USING TIMESTAMP 9 WHERE p = 2")
+    session.execute("DELETE FROM new USING TIMESTAMP 10 WHERE p = 3")
+    wait_until(
+        lambda: select_rows(session, "SELECT * FROM new") == [(2, None, None)],
+        "only the row marker of p = 2 remains",
+    )
 
 
-@expect_failure("CQL cannot read a tombstone")
-def test_copy_keeps_a_deletion_that_covers_a_later_write(session: Session, tmp_path: Path) -> None:
+def test_write_with_an_old_timestamp_applies_after_a_copy(session: Session, tmp_path: Path) -> None:
+    """The write contradicts --source-is-read-only: the source's tombstone is not copied."""
     create_tables(session, "v int")
     session.execute("DELETE FROM old USING TIMESTAMP 20 WHERE p = 1")
     assert run_migrate(session, "copy", tmp_path).returncode == 0
     for table in ("old", "new"):
         session.execute(f"INSERT INTO {table} (p, v) VALUES (1, 1) USING TIMESTAMP 10")
-    check_both_tables(session, expected_rows=[])
+    assert '{"p": 1}: only in the target' in run_migrate(session, "compare", tmp_path).stdout
 
 
-@expect_failure("CQL cannot read the position of a list element")
-def test_copy_duplicates_no_element_of_a_dual_append(session: Session, tmp_path: Path) -> None:
+def test_copy_refuses_a_list_with_different_ttls(session: Session, tmp_path: Path) -> None:
     create_tables(session, "l list<int>")
-    session.execute("UPDATE old USING TIMESTAMP 10 SET l += [1] WHERE p = 1")
-    assert run_migrate(session, "copy", tmp_path, "--allow-lists").returncode == 0
-    session.execute("UPDATE new USING TIMESTAMP 10 SET l += [1] WHERE p = 1")
-    check_both_tables(session, expected_rows=[(1, [1])])
+    session.execute("UPDATE old USING TTL 5000 SET l += [1] WHERE p = 1")
+    session.execute("UPDATE old SET l += [2] WHERE p = 1")
+    result = run_migrate(session, "copy", tmp_path)
+    assert result.returncode == 1 and 'row {"p": 1} has a list whose elements' in result.stderr
+    assert select_rows(session, "SELECT * FROM new") == []
 
 
-def test_second_copy_duplicates_no_list_element(session: Session, tmp_path: Path) -> None:
-    create_tables(session, "l list<int>")
-    session.execute("UPDATE old USING TIMESTAMP 10 AND TTL 3 SET l += [1] WHERE p = 1")
-    session.execute("UPDATE old USING TIMESTAMP 20 SET l += [2] WHERE p = 1")
-    assert run_migrate(session, "copy", tmp_path, "--allow-lists").returncode == 0
-    expected_rows = select_rows(session, "SELECT l FROM new")
-    wait_until(lambda: select_rows(session, "SELECT l FROM old") == [([2],)], "l[0] has expired")
-    assert run_migrate(session, "copy", tmp_path, "--allow-lists").returncode == 0
-    assert select_rows(session, "SELECT l FROM new") == expected_rows != []
+def test_list_elements_are_written_by_timeuuid(session: Session) -> None:
+    session.execute("CREATE TABLE t (p int PRIMARY KEY, l list<int>)")
+    element = "l[scylla_timeuuid_list_index(?)]"
+    update = session.prepare(f"UPDATE t SET {element} = ? WHERE p = 1")
+    # Equal times are ordered by their other bytes, which are signed.
+    positions = [
+        UUID(f"{ticks:08x}-0000-11e0-{suffix}-000000000000")
+        for ticks in range(12)
+        for suffix in ("8080", "807f", "bf00")
+    ]
+    session.execute("UPDATE t SET l = [-1] + l, l = l + [99] WHERE p = 1")
+    for index in [*reversed(range(len(positions))), 1]:
+        session.execute(update, (positions[index], index))
+    session.execute(session.prepare(f"DELETE {element} FROM t WHERE p = 1"), (positions[0],))
+    assert select_rows(session, "SELECT l FROM t") == [([-1, *range(1, len(positions)), 99],)]
+    for position in (None, UUID("00000000-0000-1000-8000-000000000000"), uuid4()):
+        with pytest.raises(InvalidRequest):
+            session.execute(update, (position, 0))
+
+
+def test_hold_purging_checks_its_arguments(session: Session) -> None:
+    create_tables(session, "v int")
+    command = ("admin", "--host", session.cluster.contact_points[0], "hold-purging", "--table")
+    table = f"{session.keyspace}.new"
+    assert run_widecore(*command, table).stdout.startswith(f"{table} purges nothing for one day")
+    assert "must be a Unix time" in run_widecore(*command, table, "--since=x", check=False).stderr
+    assert run_widecore(*command, f"{table}_absent", check=False).returncode == 1
 
 
 def test_copy_refuses_a_nested_type_with_another_field_order(
@@ -304,6 +299,7 @@ def test_copy_refuses_a_nested_type_with_another_field_order(
     result = run_widecore(
         *("migrate", "copy", "--source-hosts", host, "--target-hosts", host),
         *("--table=ordered.t", "--target-table=reordered.t", "--checkpoint", tmp_path / "file"),
+        *("--source-is-read-only", "--row-markers=all"),
         check=False,
     )
     assert result.returncode == 1 and "the fields of type counts differ" in result.stderr
@@ -370,16 +366,16 @@ def test_compare_resumes_with_unsorted_partition_keys(
     assert_promise(repeated_count < row_count / 10, f"repeated_count={repeated_count}")
 
 
-@expect_failure("widecore sorts the sets of a key, so the two rows have one key")
-def test_copy_keeps_rows_whose_keys_differ_in_the_order_of_a_set(
+def test_copy_refuses_rows_whose_keys_differ_in_the_order_of_a_set(
     session: Session, tmp_path: Path, unsorted_source: str
 ) -> None:
     create_tables_with_nested_sets(session, "t")
     for v, elements in enumerate(([1, 2], [2, 1])):
         session.execute(f"INSERT INTO old (t, v) VALUES (({elements}), {v})")
-    assert run_migrate(session, "copy", tmp_path, unsorted_source).returncode == 0
-    assert "different value" in run_migrate(session, "compare", tmp_path, unsorted_source).stdout
-    assert_promise(len(select_rows(session, "SELECT v FROM new")) == 2, "the rows were merged")
+    for _ in range(2):
+        result = run_migrate(session, "copy", tmp_path, unsorted_source)
+        assert result.returncode == 1 and "so they would merge" in result.stderr
+    assert select_rows(session, "SELECT v FROM new") == []
 
 
 def test_migrates_a_type_whose_query_is_too_large_to_prepare(

@@ -4,9 +4,7 @@
 #include <map>
 #include <set>
 
-#include "cli/migrate/migration.h"
-#include "model/cql_value.h"
-#include "model/key_codec.h"
+#include "cli/migrate/key_normalization.h"
 
 namespace widecore::migrate {
 namespace {
@@ -20,16 +18,6 @@ constexpr size_t kMaxConcurrentRecheckCount = 128;
 constexpr size_t kMaxUnresolvedRowCount = 1'000'000;
 
 using RowKey = std::pair<Token, std::vector<std::string>>;
-
-// Cassandra stores a bound tuple or user type as it arrives. widecore sorts its sets and maps, and
-// gives its null fields one size.
-std::string normalize_value(const CqlType& type, std::string value) {
-  if (type.is_native() || !validate_value(type, value)) return value;
-  normalize_null_fields(type, value);
-  ByteBuffer normalized;
-  append_normalized_value(normalized, type, value);
-  return std::string(normalized.view());
-}
 
 int64_t find_max_timestamp(const Row& row) {
   int64_t timestamp = INT64_MIN;
@@ -99,24 +87,26 @@ class TableComparator {
     for (auto entry = unresolved_rows_.begin(); entry != unresolved_rows_.end(); ++entry) {
       const RowKey& key = entry->first;
       entries.push_back(entry);
-      candidates.emplace(encode_normalized_key(key.second), &key);
+      candidates.emplace(encode_normalized_key(migration_, key.second), &key);
       tokens.insert(key.first);
     }
     const auto remove_candidates = [&](const Row& row) {
-      auto [candidate, end] = candidates.equal_range(encode_normalized_key(row.key));
+      auto [candidate, end] = candidates.equal_range(encode_normalized_key(migration_, row.key));
       while (candidate != end) {
         const bool is_same_form = candidate->second->second == row.key;
         candidate = is_same_form ? std::next(candidate) : candidates.erase(candidate);
       }
     };
     RingTraversal& traversal = migration_.traversal;
+    const PageFunction read_page = std::bind_front(&TableReader::read_page, &migration_.source);
     if (has_ambiguous_token()) {
       fmt::print(stderr, "Scanning the source for other forms of {} keys\n", candidates.size());
       CO_RETURN_IF_ERROR(
-          co_await traversal.rescan_source({kMinToken, kMaxToken}, remove_candidates));
+          co_await traversal.scan_rows(read_page, {kMinToken, kMaxToken}, remove_candidates));
     } else {
       for (const Token token : tokens) {
-        CO_RETURN_IF_ERROR(co_await traversal.rescan_source({token - 1, token}, remove_candidates));
+        CO_RETURN_IF_ERROR(
+            co_await traversal.scan_rows(read_page, {token - 1, token}, remove_candidates));
       }
     }
     std::vector<RowKey> suspects;
@@ -145,21 +135,6 @@ class TableComparator {
 
   bool has_ambiguous_token() const {
     return is_key_ambiguous(migration_.target_layout.partition_key_count);
-  }
-
-  // The results are equal if the keys select one row of widecore.
-  std::string encode_normalized_key(const std::vector<std::string>& key) const {
-    ByteBuffer encoded;
-    for (size_t index = 0; index < key.size(); ++index) {
-      const CqlType& type = migration_.target.get_key_types()[index];
-      const std::string value = normalize_value(type, key[index]);
-      if (index < migration_.target_layout.partition_key_count || !validate_value(type, value)) {
-        append_element(encoded, value);
-      } else {
-        append_key_component(encoded, type, /*is_descending=*/false, value);
-      }
-    }
-    return std::string(encoded.view());
   }
 
   // Normalization can change the order of the elements of a non-frozen set or map.

@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "cli/migrate/migration.h"
+#include "client/connector.h"
 #include "security/secrets.h"
 
 namespace widecore::cli {
@@ -17,6 +18,14 @@ template <typename T>
 Result<T> add_context(std::string_view side, Result<T> result) {
   if (!result) result.error().message = fmt::format("{}: {}", side, result.error().message);
   return result;
+}
+
+// Only widecore reports a cluster id in the handshake.
+Task<Result<bool>> check_is_widecore(const client::SessionOptions& options, SocketAddress address) {
+  CO_ASSIGN_OR_RETURN(const auto connector, co_await client::Connector::create(options));
+  CO_ASSIGN_OR_RETURN(const auto connection, co_await connector->open_connection(address));
+  connection->close();
+  co_return connector->has_cluster_id();
 }
 
 Task<Result<>> run_with_sessions(std::string_view name, Operation operation,
@@ -45,16 +54,25 @@ Task<Result<>> run_with_sessions(std::string_view name, Operation operation,
   migrate::TableReader target(target_session, target_layout, options.target.consistency, options);
   CO_RETURN_IF_ERROR(add_context("source", co_await source.prepare_statements()));
   CO_RETURN_IF_ERROR(add_context("target", co_await target.prepare_statements()));
-  // These flags omit data, so a run without them must not count the ranges of one with them.
+  CO_ASSIGN_OR_RETURN(const bool is_target_widecore,
+                      add_context("target", co_await check_is_widecore(
+                                                options.target.session,
+                                                target_session.get_topology().addresses[0])));
+  // These flags change the result, so a run must not count the ranges of one with other flags.
   std::string identity = std::string(name) + source_layout.id + target_layout.id;
+  if (options.is_source_read_only) identity += "--source-is-read-only";
+  if (options.has_row_markers) identity += "--row-markers=all";
   if (options.ignores_timestamps) identity += "--ignore-timestamps";
   if (options.collection_timestamp) identity += std::to_string(*options.collection_timestamp);
   migrate::RingTraversal traversal(options, std::move(identity), source, target);
-  co_return co_await operation({options, source, target, target_session, target_layout, traversal});
+  co_return co_await operation({options, source, target, source_session, target_session,
+                                source_layout, target_layout, traversal, is_target_widecore});
 }
 
 Task<Result<>> run_migration(std::string name, Operation operation, MigrationOptions options) {
   if (options.target.table.empty()) options.target.table = options.source.table;
+  // An import reads only keys through CQL, so it needs no writetime() of a collection.
+  if (operation == migrate::import_table) options.collection_timestamp = 0;
   if (options.checkpoint_path.empty()) {
     options.checkpoint_path = fmt::format("{}.{}.checkpoint", options.target.table, name);
   }
@@ -84,11 +102,12 @@ void add_endpoint_options(CLI::App& command, const std::string& prefix, Endpoint
   command.add_option(prefix + "username", session.username, "The role to log in as");
   command.add_option_function<std::string>(
       prefix + "password-file",
-      [&session, prefix](const std::string& path) {
+      [&options, prefix](const std::string& path) {
         Result<std::string> password = security::read_secret_file(path);
         if (!password)
           throw CLI::ValidationError(prefix + "password-file", password.error().message);
-        session.password = std::move(*password);
+        options.session.password = std::move(*password);
+        options.password_file = path;
       },
       "Holds the role's password");
   command.add_option(prefix + "tls-ca-file", session.tls_ca_file,
@@ -120,9 +139,6 @@ CLI::App& add_operation(CLI::App& parent, const std::string& name, const std::st
   command.add_option("--page-size", options->page_size, "Rows of one read")
       ->check(CLI::Range(1, 100'000));
   command.add_option("--max-rows-per-second", options->max_rows_per_second, "0: unlimited");
-  command.add_option("--collection-timestamp", options->collection_timestamp,
-                     "For a source older than Cassandra 5: a time in microseconds before the first "
-                     "dual write. Non-frozen collections and user types get it, and no TTL");
   command.callback([name, operation, options, &exit_code] {
     exit_code = run_command([&] { return run_migration(name, operation, *options); });
   });
@@ -136,17 +152,37 @@ void add_migrate_command(CLI::App& app, int& exit_code) {
   CLI::App& parent = *app.add_subcommand("migrate", "Move a table between two CQL clusters");
   parent.require_subcommand(0, 1);
 
-  CLI::App& copy = add_operation(parent, "copy", "Copy all rows with their timestamps and TTLs",
+  CLI::App& import_command = add_operation(
+      parent, "import", "Write Cassandra's snapshots to widecore, also under dual writes",
+      migrate::import_table, options, exit_code);
+  import_command
+      .add_option("--snapshot", options->snapshots,
+                  "IP_ADDRESS=DIRECTORY: a source node's snapshot of the table; give one for each")
+      ->required();
+  import_command.add_option("--reader-directory", options->reader_directory,
+                            "The output of `scripts/cassandra.sh build-reader`");
+  import_command.add_option("--target-http-port", options->target_http_port, "For the purge hold");
+  import_command.add_flag("--source-is-read-only", options->is_source_read_only,
+                          "Asserts that there are no dual writes, which allows non-frozen lists");
+
+  CLI::App& copy = add_operation(parent, "copy", "Copy the rows of an idle table through CQL",
                                  migrate::copy_table, options, exit_code);
-  copy.add_option("--writes", options->max_concurrent_writes, "Batches in flight")
-      ->check(CLI::Range(1, 10'000));
-  copy.add_option("--key-only-ttl", options->key_only_ttl,
-                  "The TTL of rows that have only a primary key; 0: none")
-      ->check(CLI::NonNegativeNumber);
-  copy.add_flag("--allow-lists", options->allows_lists,
-                "The application only assigns or deletes whole lists during the migration");
-  copy.add_flag("--no-row-markers", options->omits_row_markers,
-                "The application creates rows with UPDATE, so a row ends with its last value");
+  copy.add_flag("--source-is-read-only", options->is_source_read_only,
+                "Asserts that neither table is written until the copy is complete, and that later "
+                "writes have later timestamps. Otherwise use `migrate import`")
+      ->disable_flag_override()
+      ->required();
+  copy.add_option_function<std::string>(
+          "--row-markers",
+          [options](const std::string& value) { options->has_row_markers = value == "all"; },
+          "Asserts that the oldest value of each row is from its last INSERT (all), or that no row "
+          "had an INSERT (none)")
+      ->check(CLI::IsMember({"all", "none"}))
+      ->required();
+  for (CLI::App* command : {&import_command, &copy}) {
+    command->add_option("--writes", options->max_concurrent_writes, "Batches in flight")
+        ->check(CLI::Range(1, 10'000));
+  }
 
   CLI::App& compare = add_operation(parent, "compare", "List the rows that differ",
                                     migrate::compare_tables, options, exit_code);
@@ -157,6 +193,11 @@ void add_migrate_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(1, 3600));
   compare.add_flag("--ignore-timestamps", options->ignores_timestamps,
                    "The dual writes do not share their timestamps");
+  for (CLI::App* command : {&copy, &compare}) {
+    command->add_option("--collection-timestamp", options->collection_timestamp,
+                        "For a source older than Cassandra 5: a past time in microseconds. "
+                        "Non-frozen collections and user types get it, and no TTL");
+  }
 }
 
 }  // namespace widecore::cli

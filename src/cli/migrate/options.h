@@ -10,6 +10,7 @@ namespace widecore::migrate {
 struct EndpointOptions {
   // Hedging would only repeat scans and bulk writes.
   client::SessionOptions session{.connect_timeout = 10s, .min_hedge_delay = std::nullopt};
+  std::string password_file;
   std::string table;  // KEYSPACE.TABLE
   ConsistencyLevel consistency = ConsistencyLevel::local_quorum;
 };
@@ -24,11 +25,17 @@ struct MigrationOptions {
   // Replaces the timestamps of non-frozen collections and user types, whose TTLs are then not read.
   std::optional<int64_t> collection_timestamp;
 
-  // For copy.
+  // For copy and import.
   uint32_t max_concurrent_writes = 128;
-  bool allows_lists = false;
-  bool omits_row_markers = false;
-  std::optional<int32_t> key_only_ttl;
+  bool is_source_read_only = false;
+
+  // For copy.
+  bool has_row_markers = false;
+
+  // For import.
+  std::vector<std::string> snapshots;  // Each is IP_ADDRESS=DIRECTORY.
+  std::string reader_directory = "/usr/local/lib/widecore/sstable-reader";
+  uint16_t target_http_port = 9180;
 
   // For compare.
   uint64_t max_difference_count = 100;

@@ -24,15 +24,15 @@ Token get_range_bound(size_t index) {
   return static_cast<Token>(static_cast<uint64_t>(kMinToken) + index * kRangeWidth);
 }
 
+}  // namespace
+
 bool is_transient(ErrorCode code) {
   using enum ErrorCode;
   return code == timeout || code == connection_failed || code == unavailable ||
          code == overloaded || code == rate_limited || code == not_ready || code == replica_failure;
 }
 
-}  // namespace
-
-Task<Result<>> RingTraversal::load_checkpoint() {
+Task<Result<bool>> RingTraversal::load_checkpoint() {
   const std::string& path = options_.checkpoint_path;
   Result<Checkpoint> saved = co_await load_record_file<Checkpoint>(kCheckpointFormat, path);
   std::vector<Token> last_tokens;
@@ -40,17 +40,18 @@ Task<Result<>> RingTraversal::load_checkpoint() {
     checkpoint_.completed_tokens.push_back(get_range_bound(index));
     last_tokens.push_back(get_range_bound(index + 1));
   }
-  if (!saved && saved.error().code == ErrorCode::not_found) co_return {};
+  if (!saved && saved.error().code == ErrorCode::not_found) co_return false;
   if (!saved || saved->identity != checkpoint_.identity ||
       saved->completed_tokens.size() != kRangeCount) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "cannot resume: {}; delete the file to start again, or choose another "
-                         "--checkpoint",
-                         saved ? path + " belongs to another command, or to other tables or flags"
-                               : saved.error().message);
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "cannot resume: {}; delete the file to start again, or choose another "
+        "--checkpoint",
+        saved ? path + " belongs to another command, or to other tables, snapshots or flags"
+              : saved.error().message);
   }
   // A crash has left the file of a finished run. Resuming would succeed without reading a row.
-  if (saved->completed_tokens == last_tokens) co_return {};
+  if (saved->completed_tokens == last_tokens) co_return false;
   for (size_t index = 0; index < kRangeCount; ++index) {
     const ScanCursor cursor{.after_token = get_range_bound(index),
                             .last_token = saved->completed_tokens[index]};
@@ -58,11 +59,11 @@ Task<Result<>> RingTraversal::load_checkpoint() {
     CO_ASSIGN_OR_RETURN(const bool is_in_target, co_await check_oldest_row_is_in_target(cursor));
     if (is_in_target) continue;
     fmt::print(stderr, "Starting again: the target lacks a row that {} lists as done\n", path);
-    co_return {};
+    co_return false;
   }
   checkpoint_ = std::move(*saved);
   fmt::print(stderr, "Resuming at {:.1f}% from {}\n", compute_completed_percent(), path);
-  co_return {};
+  co_return true;
 }
 
 // A TRUNCATE keeps the id of a table. The oldest row of a page is the least likely to have had a
@@ -99,10 +100,10 @@ Task<Result<>> RingTraversal::record_rows(size_t row_count) {
   return wait_for_rate_limit(row_count);
 }
 
-Task<Result<>> RingTraversal::rescan_source(ScanCursor cursor,
-                                            std::function<void(const Row&)> visit_row) {
+Task<Result<>> RingTraversal::scan_rows(PageFunction read_page, ScanCursor cursor,
+                                        std::function<void(const Row&)> visit_row) {
   for (int retry_count = 0; !cursor.is_at_end();) {
-    const Result<std::vector<Row>> rows = co_await source_.read_page(cursor);
+    const Result<std::vector<Row>> rows = co_await read_page(cursor);
     if (rows) {
       retry_count = 0;
       for (const Row& row : *rows) visit_row(row);
@@ -147,8 +148,10 @@ Task<> RingTraversal::run_worker(const RangeFunction& process_range) {
   }
 }
 
-Task<Result<>> RingTraversal::process_ranges(RangeFunction process_range) {
-  CO_RETURN_IF_ERROR(co_await load_checkpoint());
+Task<Result<>> RingTraversal::process_ranges(RangeFunction process_range,
+                                             CheckFunction check_source) {
+  CO_ASSIGN_OR_RETURN(const bool is_resumed, co_await load_checkpoint());
+  if (check_source && !is_resumed) CO_RETURN_IF_ERROR(co_await check_source());
   const std::string path = std::filesystem::absolute(options_.checkpoint_path);
   if (Result<> saved = co_await save_record_file(kCheckpointFormat, path, checkpoint_); !saved) {
     co_return make_error(saved.error().code, "{}; pass --checkpoint with a writable path",

@@ -8,6 +8,9 @@
 
 namespace widecore::migrate {
 
+// Whether a request that failed with `code` may succeed later.
+bool is_transient(ErrorCode code);
+
 // Processes all token ranges concurrently, limits the rate, prints the progress, and saves it in
 // the checkpoint file, which it removes after a complete traversal.
 class RingTraversal {
@@ -15,6 +18,7 @@ class RingTraversal {
   // Processes the rest of `cursor`, and advances `completed_token` over what needs no repetition.
   // After a transient error it is called again with a cursor that follows `completed_token`.
   using RangeFunction = std::function<Task<Result<>>(ScanCursor cursor, Token& completed_token)>;
+  using CheckFunction = std::function<Task<Result<>>()>;
 
   // A checkpoint with another `identity` is refused, and one whose rows `target` has lost is
   // ignored.
@@ -22,11 +26,14 @@ class RingTraversal {
                 TableReader& target)
       : options_(options), source_(source), target_(target), checkpoint_{std::move(identity)} {}
 
-  Task<Result<>> process_ranges(RangeFunction process_range);
+  void extend_identity(std::string_view suffix) { checkpoint_.identity += suffix; }
+  // `check_source` must succeed before the first checkpoint is saved, so a resumed run omits it.
+  Task<Result<>> process_ranges(RangeFunction process_range, CheckFunction check_source = nullptr);
   // Call after each page. It waits for the rate limit, and fails once another range has failed.
   Task<Result<>> record_rows(size_t row_count);
-  // Reads the rest of `cursor` from the source, with the retries and the rate limit of a traversal.
-  Task<Result<>> rescan_source(ScanCursor cursor, std::function<void(const Row&)> visit_row);
+  // Reads the rest of `cursor`, with the retries and the rate limit of a traversal.
+  Task<Result<>> scan_rows(PageFunction read_page, ScanCursor cursor,
+                           std::function<void(const Row&)> visit_row);
   uint64_t get_row_count() const { return row_count_; }
 
  private:
@@ -36,7 +43,8 @@ class RingTraversal {
     WIDECORE_FIELDS(identity, completed_tokens)
   };
 
-  Task<Result<>> load_checkpoint();
+  // Returns whether the traversal resumes.
+  Task<Result<bool>> load_checkpoint();
   Task<Result<bool>> check_oldest_row_is_in_target(ScanCursor cursor);
   Task<> run_worker(const RangeFunction& process_range);
   Task<Result<>> wait_for_rate_limit(size_t row_count);

@@ -27,6 +27,11 @@ std::map<std::string, std::string> decode_column_types(const ResultSet& columns)
   return types;
 }
 
+// Splits KEYSPACE.TABLE. The result points into `name`.
+std::vector<Value> bind_table_name(Bytes name) {
+  return {name.substr(0, name.find('.')), name.substr(name.find('.') + 1)};
+}
+
 Task<Result<ResultSet>> query_schema(client::Session& session, std::string_view text,
                                      std::vector<Value> values) {
   co_return co_await session.execute_query(
@@ -37,7 +42,7 @@ Task<Result<ResultSet>> query_schema(client::Session& session, std::string_view 
 Task<Result<std::map<std::string, std::string>>> fetch_column_types(client::Connector& connector,
                                                                     SocketAddress address,
                                                                     Bytes name) {
-  const Value table_key[] = {name.substr(0, name.find('.')), name.substr(name.find('.') + 1)};
+  const std::vector<Value> table_key = bind_table_name(name);
   protocol::QueryRequest request{kColumnQuery};
   request.parameters.values.assign(std::begin(table_key), std::end(table_key));
   ByteBuffer frame;
@@ -94,7 +99,8 @@ void add_data_column(TableLayout& layout, DataColumn column) {
   if (const auto user_type = layout.user_types.find(column.type);
       user_type != layout.user_types.end()) {
     for (const auto& [name, type] : user_type->second) {
-      layout.data_columns.push_back({column.selector + '.' + name, type, field, column.is_static});
+      layout.data_columns.push_back(
+          {column.name, column.name + '.' + name, type, field, column.is_static});
     }
     return;
   }
@@ -105,6 +111,11 @@ void add_data_column(TableLayout& layout, DataColumn column) {
 }
 
 }  // namespace
+
+const DataColumn* TableLayout::find_list_column() const {
+  const auto column = std::ranges::find(data_columns, DataColumn::Kind::list, &DataColumn::kind);
+  return column == data_columns.end() ? nullptr : &*column;
+}
 
 std::string TableLayout::join_key_names(size_t count, std::string_view suffix,
                                         std::string_view separator) const {
@@ -121,13 +132,13 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
     co_return make_error(ErrorCode::invalid_argument, "expected KEYSPACE.TABLE, got '{}'", name);
   }
   const Bytes keyspace = Bytes(name).substr(0, dot);
-  const Bytes table = Bytes(name).substr(dot + 1);
-  const std::vector<Value> table_key = {Value(keyspace), Value(table)};
+  const std::vector<Value> table_key = bind_table_name(name);
   CO_ASSIGN_OR_RETURN(
       const ResultSet tables,
-      co_await query_schema(
-          session, "SELECT id FROM system_schema.tables WHERE keyspace_name = ? AND table_name = ?",
-          table_key));
+      co_await query_schema(session,
+                            "SELECT id, default_time_to_live FROM system_schema.tables WHERE "
+                            "keyspace_name = ? AND table_name = ?",
+                            table_key));
   if (tables.get_row_count() == 0) {
     co_return make_error(ErrorCode::not_found,
                          "table {} does not exist; check the name, which is case-sensitive, or "
@@ -142,8 +153,10 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
                                             "system_schema.types WHERE keyspace_name = ?",
                                             std::vector<Value>(1, keyspace)));
 
-  TableLayout layout{.name = format_identifier(keyspace) + '.' + format_identifier(table),
-                     .id = std::string(tables.get_row(0)[0].get_bytes())};
+  TableLayout layout{
+      .name = format_identifier(keyspace) + '.' + format_identifier(name.substr(dot + 1)),
+      .id = std::string(tables.get_row(0)[0].get_bytes())};
+  layout.default_ttl_seconds = client::decode_integer<int32_t>(tables.get_row(0)[1]).value_or(0);
   layout.column_types = decode_column_types(columns);
   add_user_types(layout, user_types);
   std::map<std::pair<bool, int32_t>, KeyColumn> key_columns;
@@ -162,12 +175,36 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
                            "the table into a bigint column instead",
                            column_name, name);
     } else {
-      add_data_column(layout,
-                      {.selector = column_name, .type = type, .is_static = kind == "static"});
+      add_data_column(layout, {.name = column_name,
+                               .selector = column_name,
+                               .type = type,
+                               .is_static = kind == "static"});
     }
   }
   for (auto& [position, column] : key_columns) layout.key_columns.push_back(std::move(column));
   co_return layout;
+}
+
+Task<Result<std::vector<DroppedColumn>>> fetch_dropped_columns(client::Session& session,
+                                                               std::string name) {
+  // Not every version of Cassandra has the column `kind`.
+  CO_ASSIGN_OR_RETURN(const ResultSet rows,
+                      co_await query_schema(session,
+                                            "SELECT * FROM system_schema.dropped_columns WHERE "
+                                            "keyspace_name = ? AND table_name = ?",
+                                            bind_table_name(name)));
+  std::vector<DroppedColumn> columns;
+  for (size_t row_index = 0; row_index < rows.get_row_count(); ++row_index) {
+    std::map<std::string_view, Value> fields;
+    for (size_t index = 0; index < rows.get_columns().size(); ++index) {
+      fields.emplace(rows.get_columns()[index].name, rows.get_row(row_index)[index]);
+    }
+    columns.push_back({format_identifier(fields["column_name"].get_bytes()),
+                       std::string(fields["type"].get_bytes()),
+                       fields["kind"].get_bytes() == "static",
+                       client::decode_integer<int64_t>(fields["dropped_time"]).value_or(0) * 1000});
+  }
+  co_return columns;
 }
 
 Task<Result<>> check_column_agreement(const client::SessionOptions& options,

@@ -12,7 +12,8 @@ namespace widecore::migrate {
 struct DataColumn {
   enum class Kind : uint8_t { atomic, field, set, map, list };
 
-  std::string selector;  // In CQL.
+  std::string name;      // In CQL.
+  std::string selector;  // The name, followed by that of any field.
   std::string type;
   Kind kind = Kind::atomic;
   bool is_static = false;
@@ -35,12 +36,15 @@ using FieldList = std::vector<std::pair<std::string, std::string>>;
 struct TableLayout {
   std::string name;  // In CQL, with the keyspace.
   std::string id;
+  int32_t default_ttl_seconds = 0;
   std::vector<KeyColumn> key_columns;
   size_t partition_key_count = 0;
   std::vector<DataColumn> data_columns;
   std::map<std::string, std::string> column_types;  // Of all columns, by their unquoted name.
   std::map<std::string, FieldList> user_types;      // Of the keyspace, by their name in CQL.
 
+  // Returns the first non-frozen list, or nullptr.
+  const DataColumn* find_list_column() const;
   // Joins the names of the first `count` key columns, each followed by `suffix`.
   std::string join_key_names(size_t count, std::string_view suffix = "",
                              std::string_view separator = ", ") const;
@@ -51,6 +55,18 @@ struct TableLayout {
 
 // `name` is KEYSPACE.TABLE, without quotes. Errors: not_found, and those of the session.
 Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::string name);
+
+// Its cells up to `drop_timestamp` are hidden, also if the name has been added again.
+struct DroppedColumn {
+  std::string name;  // In CQL.
+  std::string type;
+  bool is_static = false;
+  int64_t drop_timestamp = 0;
+};
+
+// `name` is KEYSPACE.TABLE. Errors: those of the session.
+Task<Result<std::vector<DroppedColumn>>> fetch_dropped_columns(client::Session& session,
+                                                               std::string name);
 
 // The node that described `layout` may have missed a schema change. `name` is KEYSPACE.TABLE.
 // Errors: conflict: one of `addresses` answers with other columns.

@@ -13,7 +13,8 @@ using Kind = DataColumn::Kind;
 
 constexpr Duration kReadTimeout = 30s;
 
-// `timestamps` and `ttls` are lists with an entry for each element of `collection`.
+// `timestamps` and `ttls` are lists with an entry for each element of `collection`. A list becomes
+// one value with the greatest of each.
 Result<> append_elements(const DataColumn& column, size_t column_index, Value collection,
                          Value timestamps, Value ttls, std::vector<TimedValue>& values) {
   const std::vector<Bytes> parts = decode_collection(collection);
@@ -42,7 +43,7 @@ Result<> append_elements(const DataColumn& column, size_t column_index, Value co
       values.push_back({column_index, std::string(collection.get_bytes()), timestamp, ttl});
     } else {
       TimedValue& list = values.back();
-      list.is_approximate |= list.timestamp != timestamp || list.ttl != ttl;
+      list.has_mixed_ttls |= list.ttl != ttl;
       list.timestamp = std::max(list.timestamp, timestamp);
       list.ttl = list.ttl == 0 || ttl == 0 ? 0 : std::max(list.ttl, ttl);
     }
@@ -203,12 +204,7 @@ Task<Result<std::vector<Row>>> TableReader::read_page(ScanCursor& cursor) {
   std::vector<std::string> partition_key = cursor.partition_key;
   CO_ASSIGN_OR_RETURN(std::vector<Row> rows, decode_rows(result, read_time, partition_key));
   cursor.partition_key = std::move(partition_key);
-  cursor.paging_state = result.get_paging_state();
-  if (cursor.paging_state.empty()) {
-    cursor.after_token = cursor.last_token;
-  } else if (!rows.empty()) {
-    cursor.after_token = rows.back().token - 1;
-  }
+  cursor.advance_past_page(rows, result.get_paging_state());
   co_return rows;
 }
 

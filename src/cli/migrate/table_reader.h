@@ -5,38 +5,10 @@
 #include <vector>
 
 #include "cli/migrate/options.h"
+#include "cli/migrate/row.h"
 #include "cli/migrate/table_layout.h"
 
 namespace widecore::migrate {
-
-// The unit that has a timestamp: an atomic value, one element of a set or map, or a whole list.
-struct TimedValue {
-  size_t column_index = 0;  // In TableLayout::data_columns.
-  std::string value;        // An element has the form of a collection of one element.
-  int64_t timestamp = 0;
-  int32_t ttl = 0;  // At Row::read_time. 0: it does not expire.
-  // A list whose elements differ in timestamp or TTL has the greatest of each.
-  bool is_approximate = false;
-};
-
-// A clustering row, or the static row of a partition, whose `key` is only the partition key.
-struct Row {
-  Token token = 0;
-  std::vector<std::string> key;
-  std::vector<TimedValue> values;
-  MonotonicTime read_time;
-};
-
-// The position of a scan of the tokens in (after_token, last_token].
-struct ScanCursor {
-  Token after_token = 0;  // It advances: all rows up to it have been returned.
-  Token last_token = 0;
-  Token first_bound = after_token;
-  std::string paging_state;
-  std::vector<std::string> partition_key;  // Of the last row.
-
-  bool is_at_end() const { return after_token == last_token; }
-};
 
 // Reads one table of one cluster with the timestamp and TTL of each value.
 class TableReader {

@@ -1,0 +1,1 @@
+add_widecore_test(migrate widecore_base)

@@ -1,0 +1,4 @@
+<!-- The reader reports each failure in a response. -->
+<configuration>
+  <root level="OFF"/>
+</configuration>
