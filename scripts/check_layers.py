@@ -25,6 +25,8 @@ COMPONENT_ORDERS = {
         "flusher",
         "retained_blocks",
         "partition_snapshot",
+        "recent_imports",
+        "staged_partition",
         "read_path",
         "cache_warmer",
         "store",

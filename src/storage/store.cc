@@ -12,6 +12,7 @@
 #include "storage/log/log_cursor.h"
 #include "storage/lsm/erasure.h"
 #include "storage/read_path.h"
+#include "storage/recent_imports.h"
 #include "storage/store_paths.h"
 #include "storage/sync_pacer.h"
 
@@ -163,6 +164,8 @@ struct Store::Components {
   Store own_store{*this};  // Unlike the one that open() returns, it is never destroyed.
   CacheWarmer cache_warmer{std::bind_front(&Components::load_partition, this), read_path, cache,
                            options.directory + "/hot_keys", options.memory_bytes};
+  RecentImports recent_imports;
+  uint64_t discard_count = 0;
   Event needs_maintenance;
   DiskSpace disk_space;
   std::optional<Error> disk_space_error;
@@ -469,11 +472,18 @@ Task<Result<>> Store::read_partition(const ReadCommand& command, ReadResult& res
                                      LostSpanPolicy policy) {
   components_.assert_ownership(command.key.token);
   CO_RETURN_IF_ERROR(components_.check_data_is_complete(policy));
-  if (!components_.live_tables.is_dropped(command.key.table_id)) {
-    co_return co_await components_.read_path.read_partition(command, result, policy);
+  const PartitionKey& key = command.key;
+  if (components_.live_tables.is_dropped(key.table_id)) {
+    select_from_partition(command, {}, result);
+    co_return {};
   }
-  select_from_partition(command, {}, result);
-  co_return {};
+  for (const RecentImports& imports = components_.recent_imports;;) {
+    const uint64_t import_count = imports.get_import_count();
+    CO_RETURN_IF_ERROR(co_await components_.read_path.read_partition(command, result, policy));
+    if (!imports.may_have_import_since(import_count, key.table_id, {key.token, key.token})) {
+      co_return {};
+    }
+  }
 }
 
 Result<std::unique_ptr<PartitionSnapshot>> Store::open_partition_snapshot(const PartitionKey& key,
@@ -489,7 +499,16 @@ Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command, Lost
       command.first_token > command.last_token) {
     co_return ScanResult();
   }
-  co_return co_await components_.read_path.scan_partitions(command, policy);
+  for (const RecentImports& imports = components_.recent_imports;;) {
+    const uint64_t import_count = imports.get_import_count();
+    CO_ASSIGN_OR_RETURN(ScanResult page,
+                        co_await components_.read_path.scan_partitions(command, policy));
+    if (page.partitions.empty() ||
+        !imports.may_have_import_since(import_count, command.table_id,
+                                       {command.first_token, page.partitions.back().token})) {
+      co_return page;
+    }
+  }
 }
 
 bool Store::has_unflushed_data(TableId table_id) const {
@@ -526,6 +545,7 @@ Task<Result<>> Store::compact_sstables() {
 }
 
 Task<Result<>> Store::erase_deleted_data() {
+  ++components_.discard_count;
   CO_RETURN_IF_ERROR(co_await components_.log.begin_erasure());
   co_await wait_for_accepted_writes();
   CO_RETURN_IF_ERROR(co_await flush_memtables());
@@ -572,8 +592,10 @@ Task<Result<>> Store::scrub_sstables() {
 }
 
 Task<Result<>> Store::discard_span(TokenSpan span, std::optional<TableId> table_id) {
+  ++components_.discard_count;
   CO_RETURN_IF_ERROR(co_await flush_memtables());
   CO_RETURN_IF_ERROR(co_await components_.tree->discard_span(span, table_id));
+  ++components_.discard_count;
   co_await components_.remove_cached_span(span);
   co_return {};
 }
@@ -587,6 +609,25 @@ Task<Result<>> Store::import_batch(TableId table_id, FileBatch batch,
       co_await components_.tree->import_batch(table_id, std::move(batch), check_precondition));
   co_await components_.remove_cached_span(span);
   co_return {};
+}
+
+Task<Result<>> Store::import_partition(PartitionKey key, std::shared_ptr<SSTable> sstable,
+                                       std::function<Result<>()> check_precondition) {
+  components_.assert_ownership(key.token);
+  FileBatch batch{{key.token, key.token}};
+  batch.runs.emplace_back().add_file({std::move(sstable), batch.span});
+  CO_RETURN_IF_ERROR(
+      co_await components_.tree->import_batch(key.table_id, std::move(batch), check_precondition));
+  // This is still the task slice that published the file, so no read has combined it with blocks
+  // that were cached earlier.
+  components_.recent_imports.record_import(key);
+  components_.read_path.record_removal();
+  components_.cache.remove_partition(components_.cache.hash_key(key));
+  co_return {};
+}
+
+uint64_t Store::get_discard_count() const {
+  return components_.discard_count + components_.tree->get_corruption_count();
 }
 
 uint64_t Store::get_stored_bytes(TableId table_id, TokenSpan span) const {

@@ -19,6 +19,7 @@ namespace widecore::storage {
 
 class LogCursor;
 class LsmTree;
+class SSTable;
 class PartitionSnapshot;
 struct FileBatch;
 
@@ -159,6 +160,12 @@ class Store {
   // See LsmTree::import_batch(). Reads of the batch's span may miss its data until this completes.
   Task<Result<>> import_batch(TableId table_id, FileBatch batch,
                               std::function<Result<>()> check_precondition);
+  // Like import_batch(), for a store that serves reads of `key`, the only partition in `sstable`.
+  // Each read sees all of its data or none.
+  Task<Result<>> import_partition(PartitionKey key, std::shared_ptr<SSTable> sstable,
+                                  std::function<Result<>()> check_precondition);
+  // It increases whenever the store discards, erases or loses data, other than by purging.
+  uint64_t get_discard_count() const;
   // The size of the SSTable blocks that may hold tokens of `span`.
   uint64_t get_stored_bytes(TableId table_id, TokenSpan span) const;
 

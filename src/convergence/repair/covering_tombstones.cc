@@ -31,8 +31,9 @@ ByteBuffer merge_versions(Bytes first, Bytes second, WallSeconds purge_before) {
 
 }  // namespace
 
-Task<std::optional<ByteBuffer>> merge_covering_tombstones(
-    storage::Store& store, const replication::PurgeHooks& purge_hooks, Mutation repaired) {
+Task<std::optional<ByteBuffer>> find_covering_tombstones(storage::Store& store,
+                                                         const replication::PurgeHooks& purge_hooks,
+                                                         Mutation repaired) {
   const PartitionKey& key = repaired.key;
   const WallSeconds horizon = purge_hooks.get_purge_horizon(key.table_id, key.token);
   if (horizon == 0) co_return std::nullopt;
@@ -57,7 +58,7 @@ Task<std::optional<ByteBuffer>> merge_covering_tombstones(
       merge_versions(compared, repaired.partition, horizon).view()) {
     co_return std::nullopt;
   }
-  co_return merge_versions(purgeable, repaired.partition, 0);
+  co_return purgeable;
 }
 
 }  // namespace widecore::convergence

@@ -12,9 +12,10 @@ namespace widecore::convergence {
 
 // Repair compares no purgeable tombstones. One that covers a late write would therefore keep its
 // replica different from those that have purged it.
-// If purgeable tombstones or expired cells in `store` cover a part of `repaired`, this returns the
-// merge of both, for all replicas to store. Otherwise, or if the read fails, it returns nothing.
-Task<std::optional<ByteBuffer>> merge_covering_tombstones(
-    storage::Store& store, const replication::PurgeHooks& purge_hooks, Mutation repaired);
+// If purgeable tombstones or expired cells in `store` cover a part of `repaired`, this returns
+// them, for all replicas to store. Otherwise, or if the read fails, it returns nothing.
+Task<std::optional<ByteBuffer>> find_covering_tombstones(storage::Store& store,
+                                                         const replication::PurgeHooks& purge_hooks,
+                                                         Mutation repaired);
 
 }  // namespace widecore::convergence

@@ -4,6 +4,7 @@
 #include "model/merge.h"
 #include "replication/messages/replica_hooks.h"
 #include "runtime/scheduler.h"
+#include "storage/partition_snapshot.h"
 #include "storage/store.h"
 
 namespace widecore::convergence {
@@ -20,14 +21,14 @@ class ChunkLoader {
  public:
   ChunkLoader(storage::Store& store, const replication::PurgeHooks& purge_hooks,
               const ChunkBounds& bounds, size_t byte_limit, LostSpanPolicy policy,
-              size_t row_part_bytes, bool repeats_static_cells)
+              size_t row_part_bytes, const storage::PartitionSnapshot* snapshot)
       : store_(store),
         purge_hooks_(purge_hooks),
         bounds_(bounds),
         byte_limit_(byte_limit),
         policy_(policy),
         row_part_bytes_(row_part_bytes),
-        repeats_static_cells_(repeats_static_cells),
+        snapshot_(snapshot),
         cursor_(bounds.start) {}
 
   Task<Result<DataChunk>> load_chunk() {
@@ -61,15 +62,13 @@ class ChunkLoader {
     for (ScannedPartition& partition : page.partitions) {
       cursor_ = {partition.token, std::move(partition.key)};
       if (!bounds_.slice.contains_token(cursor_.token)) continue;
-      const bool is_past_end = bounds_.end && cursor_ > *bounds_.end;
-      const bool may_be_whole =
-          !is_past_end || (bounds_.completes_last_partition && is_in_last_partition());
-      if (may_be_whole && partition.result.has_more)
-        CO_RETURN_IF_ERROR(co_await complete_partition(partition.result));
-      if (is_past_end && (!may_be_whole || partition.result.has_more)) {
+      if (bounds_.end && cursor_ > *bounds_.end) {
         // The end lies before this partition, or in it, which then is read again up to there.
         cursor_.position = kMinPosition;
         co_return {};
+      }
+      if (partition.result.has_more) {
+        CO_RETURN_IF_ERROR(co_await complete_partition(partition.result));
       }
       append_result(std::move(partition.result), {});
       if (has_cut_row_) co_return {};
@@ -104,7 +103,9 @@ class ChunkLoader {
                               .byte_limit = get_read_limit() + static_byte_count_,
                               .bypass_cache = true};
     ReadResult result;
-    CO_RETURN_IF_ERROR(co_await store_.read_partition(command, result, policy_));
+    CO_RETURN_IF_ERROR(co_await (snapshot_ != nullptr
+                                     ? snapshot_->read_slice(command, result)
+                                     : store_.read_partition(command, result, policy_)));
     append_result(std::move(result), range);
     co_return {};
   }
@@ -113,12 +114,15 @@ class ChunkLoader {
   void append_result(ReadResult result, PositionRange range) {
     cursor_.position =
         std::min(result.has_more ? result.resume_position.view() : range.end, range.end);
-    if (!repeats_static_cells_) {
-      // ResultBuilder does not count a larger header.
-      const size_t static_size = parse_partition(result.partition).header.static_cells.size();
-      static_byte_count_ = result.has_more && static_size <= kDefaultByteLimit ? static_size : 0;
-      remove_earlier_static_cells(result.partition, range.start);
+    if (range != PositionRange() || result.has_more ||
+        result.partition.size() >
+            std::min<size_t>(replication::kMaxAtomicRepairBytes, row_part_bytes_)) {
+      chunk_.large_partitions.emplace(cursor_.token, cursor_.key);
     }
+    // ResultBuilder does not count a larger header.
+    const size_t static_size = parse_partition(result.partition).header.static_cells.size();
+    static_byte_count_ = result.has_more && static_size <= kDefaultByteLimit ? static_size : 0;
+    remove_earlier_static_cells(result.partition, range.start);
     if (auto cut = clip_to_cell_bounds(result.partition, range, row_part_bytes_)) {
       cursor_.position = std::move(*cut);
       has_cut_row_ = true;
@@ -140,7 +144,7 @@ class ChunkLoader {
   const size_t byte_limit_;
   const LostSpanPolicy policy_;
   const size_t row_part_bytes_;
-  const bool repeats_static_cells_;
+  const storage::PartitionSnapshot* const snapshot_;
   DataBoundary cursor_;
   // What the static cells of the cursor's partition take of a read's limit. 0 until it is read.
   uint32_t static_byte_count_ = 0;
@@ -151,13 +155,18 @@ class ChunkLoader {
 
 }  // namespace
 
+size_t count_bytes(const ChunkData& data) {
+  size_t byte_count = 0;
+  for (const ChunkPartition& partition : data) byte_count += partition.data.size();
+  return byte_count;
+}
+
 Task<Result<DataChunk>> load_chunk(storage::Store& store,
                                    const replication::PurgeHooks& purge_hooks,
                                    const ChunkBounds& bounds, size_t byte_limit,
                                    LostSpanPolicy policy, size_t row_part_bytes,
-                                   bool repeats_static_cells) {
-  ChunkLoader loader(store, purge_hooks, bounds, byte_limit, policy, row_part_bytes,
-                     repeats_static_cells);
+                                   const storage::PartitionSnapshot* snapshot) {
+  ChunkLoader loader(store, purge_hooks, bounds, byte_limit, policy, row_part_bytes, snapshot);
   co_return co_await loader.load_chunk();
 }
 
@@ -168,9 +177,7 @@ Task<ChunkData> merge_equal_partitions(ChunkData data) {
   if (!std::ranges::is_sorted(data, {}, get_key)) std::ranges::sort(data, {}, get_key);
   ChunkData merged;
   for (ChunkPartition& partition : data) {
-    // The parts of a large partition stay apart.
-    if (merged.empty() || get_key(merged.back()) != get_key(partition) ||
-        merged.back().data.size() > replication::kMaxAtomicRepairBytes) {
+    if (merged.empty() || get_key(merged.back()) != get_key(partition)) {
       merged.push_back(std::move(partition));
       continue;
     }

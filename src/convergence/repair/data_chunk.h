@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <set>
 
 #include "convergence/repair/repair_types.h"
 #include "model/read_command.h"
@@ -10,8 +11,9 @@
 #include "storage/lsm/lsm_options.h"
 
 namespace widecore::storage {
+class PartitionSnapshot;
 class Store;
-}
+}  // namespace widecore::storage
 
 namespace widecore::convergence {
 
@@ -46,10 +48,7 @@ struct ChunkBounds {
   DataBoundary start;
   Token last_token = kMaxToken;
   std::optional<DataBoundary> end;  // If absent, the chunk includes all of `last_token`.
-  // If `end` lies in a partition that is small on this replica, the chunk has all of it. The
-  // initiator may have cut it only for data that this replica has deleted.
-  bool completes_last_partition = false;
-  WIDECORE_FIELDS(table_id, slice, start, last_token, end, completes_last_partition)
+  WIDECORE_FIELDS(table_id, slice, start, last_token, end)
 };
 
 struct ChunkPartition {
@@ -61,24 +60,32 @@ struct ChunkPartition {
 };
 
 using ChunkData = std::vector<ChunkPartition>;
+// Tokens and keys.
+using PartitionSet = std::set<std::pair<Token, std::string>>;
+
+size_t count_bytes(const ChunkData& data);
 
 struct DataChunk {
   ChunkData partitions;  // Ascending. None is empty.
   size_t byte_count = 0;
   // Set if the byte limit ended the chunk before its bounds did.
   std::optional<DataBoundary> cut;
+  // The partitions that were not read whole at one moment, or that exceed kMaxAtomicRepairBytes.
+  // Their data in this chunk may hold a part of a write.
+  PartitionSet large_partitions;
 };
 
 // Reads the data within `bounds`, until it has about `byte_limit` bytes. It cuts only a partition
 // above kMaxAtomicRepairBytes, and omits what lies below the purge horizon, in which replicas
 // may differ. It cuts a row above `row_part_bytes` at a cell boundary: see row_parts.h.
-// Only the first part of a partition has its static cells, unless `repeats_static_cells` is set.
+// Only the first part of a partition has its static cells. If `snapshot` is not null, it is read
+// instead of `store`, and `bounds` must lie within its partition.
 // Errors: those of Store::scan_partitions().
 Task<Result<DataChunk>> load_chunk(storage::Store& store,
                                    const replication::PurgeHooks& purge_hooks,
                                    const ChunkBounds& bounds, size_t byte_limit,
                                    storage::LostSpanPolicy policy, size_t row_part_bytes,
-                                   bool repeats_static_cells = false);
+                                   const storage::PartitionSnapshot* snapshot = nullptr);
 
 // Sorts `data`, and merges the entries of each partition.
 Task<ChunkData> merge_equal_partitions(ChunkData data);

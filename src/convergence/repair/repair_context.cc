@@ -2,12 +2,13 @@
 
 #include "cluster/cluster_service.h"
 #include "convergence/repair/covering_tombstones.h"
-#include "model/partition_format.h"
+#include "model/merge.h"
 
 namespace widecore::convergence {
 namespace {
 
-// For the parts of a large partition. The foreground applies a mutation without yielding.
+// For the parts of an entry above kMaxMutationBytes. The foreground applies a mutation without
+// yielding.
 constexpr size_t kTargetMutationBytes = 16_KiB;
 constexpr size_t kFragmentsPerBucket = 16;
 // Each part of a row costs a read of all of it, but those of several replicas must fit one message.
@@ -37,13 +38,19 @@ Task<Result<CompareResponse>> serve_compare(RepairContext& context, CompareReque
   CO_RETURN_IF_ERROR(validate_selection(selection, context.store));
   const Semaphore::Permit permit = co_await context.served_reads.acquire();
   CO_ASSIGN_OR_RETURN(DataChunk chunk, co_await context.load_source_chunk(selection));
+  CompareResponse response{.supports_partition_copies = true};
   if (chunk.cut || !request.hash_sum) {
-    co_return CompareResponse{.data = std::move(chunk.partitions), .cut = std::move(chunk.cut)};
+    response.data = std::move(chunk.partitions);
+    response.cut = std::move(chunk.cut);
+    response.large_partitions = std::move(chunk.large_partitions);
+    co_return response;
   }
   const FragmentSet set = co_await FragmentSet::build(std::move(chunk.partitions), selection.seed);
-  if (set.compute_bucket_sums(1)[0] == *request.hash_sum) co_return CompareResponse();
-  co_return CompareResponse{
-      set.compute_bucket_sums(set.get_fragments().size() / kFragmentsPerBucket + 1)};
+  if (set.compute_bucket_sums(1)[0] != *request.hash_sum) {
+    response.bucket_sums =
+        set.compute_bucket_sums(set.get_fragments().size() / kFragmentsPerBucket + 1);
+  }
+  co_return response;
 }
 
 Task<Result<FetchResponse>> serve_fetch(RepairContext& context, FetchRequest request) {
@@ -64,7 +71,8 @@ Task<Result<FetchResponse>> serve_fetch(RepairContext& context, FetchRequest req
     return bucket_sums[bucket] != request.bucket_sums[bucket] &&
            !std::ranges::binary_search(request.hashes, hash);
   };
-  FetchResponse response{co_await set.select_data(is_needed)};
+  FetchResponse response{.data = co_await set.select_data(is_needed),
+                         .large_partitions = std::move(chunk.large_partitions)};
   for (const FragmentHash hash : request.hashes) {
     if (!set.contains_hash(hash)) response.missing_hashes.push_back(hash);
   }
@@ -78,43 +86,101 @@ Task<Result<std::monostate>> serve_push(RepairContext& context, PushRequest requ
   co_return std::monostate();
 }
 
+// Returns null if the table does not exist.
+std::shared_ptr<const ReplicaMap> find_replica_map(const cluster::ClusterMetadata& metadata,
+                                                   TableId table_id) {
+  for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
+    for (const auto& [table_name, table] : keyspace->tables) {
+      if (table->table_id == table_id) return metadata.find_replica_map(keyspace_name);
+    }
+  }
+  return nullptr;
+}
+
+bool is_within_partition(const ChunkBounds& bounds, const PartitionKey& key) {
+  const auto is_in_partition = [&](const DataBoundary& boundary) {
+    return PartitionKey{bounds.table_id, boundary.token, boundary.key} == key;
+  };
+  return is_in_partition(bounds.start) && bounds.end && is_in_partition(*bounds.end) &&
+         bounds.end->position <= kMaxPosition;
+}
+
 }  // namespace
 
-size_t RepairContext::get_row_part_bytes() const {
-  const auto& metadata = cluster.get_metadata();
-  if (metadata == nullptr || metadata->get_schema().feature_level < 1) return SIZE_MAX;
-  return options.chunk_bytes * kChunksPerRowPart;
+ReplicaRole get_replica_role(const ReplicaMap& replica_map, Token token, NodeId node) {
+  if (std::ranges::count(replica_map.get_replicas(token), node) != 0) return ReplicaRole::current;
+  if (std::ranges::count(replica_map.list_joint_replicas(token), node) == 0) {
+    return ReplicaRole::none;
+  }
+  return replica_map.are_reads_joint() ? ReplicaRole::current : ReplicaRole::gaining;
 }
 
-bool RepairContext::must_repeat_static_cells() const {
-  const auto& metadata = cluster.get_metadata();
-  return metadata == nullptr || metadata->get_schema().feature_level < 4;
+bool RepairContext::is_table_dropped(TableId table_id) const {
+  const cluster::ClusterMetadata& metadata = *cluster.get_metadata();
+  return table_id < metadata.get_schema().next_table_id &&
+         find_replica_map(metadata, table_id) == nullptr;
 }
 
-Task<Result<DataChunk>> RepairContext::load_source_chunk(const ChunkSelection& selection) const {
+ReplicaRole RepairContext::get_replica_role(const PartitionKey& key, NodeId node) const {
+  const auto map = find_replica_map(*cluster.get_metadata(), key.table_id);
+  return map == nullptr ? ReplicaRole::none : convergence::get_replica_role(*map, key.token, node);
+}
+
+std::vector<NodeId> RepairContext::list_other_replicas(const PartitionKey& key) const {
+  std::vector<NodeId> nodes;
+  if (const auto map = find_replica_map(*cluster.get_metadata(), key.table_id)) {
+    std::ranges::remove_copy(map->list_joint_replicas(key.token), std::back_inserter(nodes),
+                             cluster.get_metadata()->get_local_node_id());
+  }
+  return nodes;
+}
+
+Result<> RepairContext::check_source_state(TableId table_id, TokenSpan span,
+                                           bool accepts_incomplete_data) const {
+  const replication::RecoveryHooks& hooks = coordinator.get_recovery_hooks();
+  if (accepts_incomplete_data ? hooks.can_serve_pulls(table_id, span.first, span.last)
+                              : hooks.can_serve_reads(table_id, span.first, span.last)) {
+    return {};
+  }
+  return make_error(ErrorCode::not_ready, "replica {} is recovering tokens {} to {}",
+                    format_socket_address(rpc.get_local_endpoint().address), span.first, span.last);
+}
+
+Task<Result<DataChunk>> RepairContext::load_source_chunk(const ChunkSelection& selection) {
   const BacklogReporter backlog_reporter(SchedulingClass::catch_up, selection.backlog);
   const ChunkBounds& bounds = selection.bounds;
-  const auto check_recovery_state = [&]() -> Result<> {
-    const replication::RecoveryHooks& hooks = coordinator.get_recovery_hooks();
-    const Token first = bounds.start.token;
-    if (selection.accepts_incomplete_data
-            ? hooks.can_serve_pulls(bounds.table_id, first, bounds.last_token)
-            : hooks.can_serve_reads(bounds.table_id, first, bounds.last_token)) {
-      return {};
-    }
-    return make_error(ErrorCode::not_ready, "replica {} is recovering tokens {} to {}",
-                      format_socket_address(rpc.get_local_endpoint().address), first,
-                      bounds.last_token);
+  const auto check_recovery_state = [&] {
+    return check_source_state(bounds.table_id, {bounds.start.token, bounds.last_token},
+                              selection.accepts_incomplete_data);
   };
   CO_RETURN_IF_ERROR(check_recovery_state());
+  std::shared_ptr<storage::PartitionSnapshot> snapshot;
+  if (selection.snapshot_id) {
+    snapshot = served_snapshots.use_session(*selection.snapshot_id);
+    if (snapshot == nullptr || !is_within_partition(bounds, snapshot->get_key())) {
+      co_return make_error(ErrorCode::conflict, "snapshot_id={} is not open for token={}",
+                           *selection.snapshot_id, bounds.start.token);
+    }
+  }
   // The store keeps its record of a loss until the recovery state has it. Before that, nothing
   // tells whether a lost tombstone has been purged on the other replicas.
   CO_ASSIGN_OR_RETURN(DataChunk chunk,
                       co_await load_chunk(store, coordinator.get_purge_hooks(), bounds,
                                           selection.byte_limit, storage::LostSpanPolicy::fail,
-                                          get_row_part_bytes(), must_repeat_static_cells()));
+                                          options.chunk_bytes * kChunksPerRowPart, snapshot.get()));
   CO_RETURN_IF_ERROR(check_recovery_state());
   co_return chunk;
+}
+
+Task<Result<DataChunk>> RepairContext::load_local_chunk(RepairMode mode, const ChunkBounds& bounds,
+                                                        uint32_t byte_limit) {
+  if (mode == RepairMode::repair || mode == RepairMode::compare) {
+    co_return co_await load_source_chunk({bounds, byte_limit});
+  }
+  // A recovering core is no source in the other modes, whatever its state.
+  co_return co_await load_chunk(store, coordinator.get_purge_hooks(), bounds, byte_limit,
+                                storage::LostSpanPolicy::fail,
+                                options.chunk_bytes * kChunksPerRowPart);
 }
 
 Task<Result<>> RepairContext::validate_data(const ChunkData& data) const {
@@ -131,10 +197,12 @@ Task<Result<>> RepairContext::validate_data(const ChunkData& data) const {
 
 Task<> RepairContext::add_covering_tombstones(TableId table_id, ChunkData& data) {
   const auto extend_partition = [&](ChunkPartition& partition, Semaphore::Permit) -> Task<> {
-    std::optional<ByteBuffer> merged = co_await merge_covering_tombstones(
+    const std::optional<ByteBuffer> tombstones = co_await find_covering_tombstones(
         store, coordinator.get_purge_hooks(),
         {{table_id, partition.token, partition.key}, partition.data});
-    if (merged) partition.data = std::move(*merged);
+    if (!tombstones) co_return;
+    const ByteBuffer repaired = std::exchange(partition.data, {});
+    merge_partitions(std::array{tombstones->view(), repaired.view()}, partition.data);
   };
   WaitGroup reads;
   for (ChunkPartition& partition : data) {
@@ -147,11 +215,6 @@ Task<> RepairContext::add_covering_tombstones(TableId table_id, ChunkData& data)
 
 Task<Result<>> RepairContext::store_data(TableId table_id, const ChunkData& data,
                                          replication::MutationStamp stamp) const {
-  if (cluster.get_metadata() == nullptr) {
-    co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
-  }
-  const size_t size_limit =
-      replication::get_atomic_repair_limit(store, cluster.get_metadata()->get_schema());
   Result<> outcome;
   WaitGroup writes;
   const auto store_mutation = [&](Mutation mutation) -> Task<> {
@@ -162,7 +225,7 @@ Task<Result<>> RepairContext::store_data(TableId table_id, const ChunkData& data
   std::vector<ByteBuffer> parts;
   for (const ChunkPartition& partition : data) {
     const PartitionKey key{table_id, partition.token, partition.key};
-    if (partition.data.size() <= size_limit) {
+    if (partition.data.size() <= kMaxMutationBytes) {
       writes.spawn(store_mutation({key, partition.data}));
     } else {
       for (ByteBuffer& part : replication::split_partition(partition.data, kTargetMutationBytes)) {

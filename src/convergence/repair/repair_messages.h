@@ -3,10 +3,11 @@
 #include <variant>
 
 #include "convergence/repair/fragment_set.h"
+#include "replication/messages/repair_hooks.h"
 #include "replication/messages/replica_hooks.h"
 #include "rpc/verb.h"
 
-// The messages of repair. The peer keeps no state between them. See docs/repair.md.
+// The messages of repair. See docs/repair.md.
 namespace widecore::convergence {
 
 constexpr rpc::Verb make_repair_verb(uint8_t id) {
@@ -21,17 +22,22 @@ struct ChunkSelection {
   // Otherwise only a replica that has all of its data may answer.
   bool accepts_incomplete_data = false;
   double backlog = kAwaitedWorkBacklog;  // See RepairScope.
-  WIDECORE_FIELDS(bounds, byte_limit, seed, accepts_incomplete_data, backlog)
+  // If set, the peer reads this snapshot, within whose partition `bounds` must lie.
+  std::optional<uint64_t> snapshot_id;
+  WIDECORE_FIELDS(bounds, byte_limit, seed, accepts_incomplete_data, backlog, snapshot_id)
 };
 
-// If the sums are equal and nothing was cut, all members are empty.
+// If the sums are equal and nothing was cut, it has neither sums nor data.
 struct CompareResponse {
   // The peer's sums, if its total differs.
   std::vector<uint64_t> bucket_sums;
   // All of the peer's data up to `cut`, instead of sums, if it is cut or was requested.
   std::optional<ChunkData> data;
   std::optional<DataBoundary> cut;
-  WIDECORE_FIELDS(bucket_sums, data, cut)
+  PartitionSet large_partitions;  // With `data`. See DataChunk.
+  // False from release 0.3.0, which also lists no large partitions.
+  bool supports_partition_copies = false;
+  WIDECORE_FIELDS(bucket_sums, data, cut, large_partitions, supports_partition_copies)
 };
 
 struct CompareRequest {
@@ -49,7 +55,8 @@ struct FetchResponse {
   ChunkData data;
   // Those of `hashes` that the peer does not have, in the same order.
   std::vector<FragmentHash> missing_hashes;
-  WIDECORE_FIELDS(data, missing_hashes)
+  PartitionSet large_partitions;  // See DataChunk.
+  WIDECORE_FIELDS(data, missing_hashes, large_partitions)
 };
 
 // It repeats the initiator's sums, because a write since the comparison may have moved a fragment's
@@ -84,6 +91,42 @@ struct DelegateRequest {
   RepairMode mode = RepairMode::repair;
   RepairScope scope;
   WIDECORE_FIELDS(mode, scope)
+};
+
+// Fixes the present state of a partition for the requests with ChunkSelection::snapshot_id.
+struct OpenSnapshotRequest {
+  static constexpr rpc::Verb kVerb = make_repair_verb(170);
+  using Response = std::monostate;
+
+  uint64_t snapshot_id = 0;
+  replication::OwnedPartitionKey key;
+  bool accepts_incomplete_data = false;  // See ChunkSelection.
+  WIDECORE_FIELDS(snapshot_id, key, accepts_incomplete_data)
+};
+
+struct CloseSnapshotRequest {
+  static constexpr rpc::Verb kVerb = make_repair_verb(171);
+  using Response = std::monostate;
+
+  uint64_t snapshot_id = 0;
+  NodeId destination = 0;  // The sender.
+  bool has_installed_data = false;
+  WIDECORE_FIELDS(snapshot_id, destination, has_installed_data)
+};
+
+// Asks the core that owns `key` to copy it from `source`. The response is the size of the compared
+// data. It is empty while the copy continues, and the sender then repeats the request.
+struct PullPartitionRequest {
+  static constexpr rpc::Verb kVerb = make_repair_verb(172);
+  using Response = std::optional<uint64_t>;
+
+  replication::OwnedPartitionKey key;
+  NodeId source = 0;
+  // It is not sent, because only a replica's own recovery may use a pull mode.
+  RepairMode mode = RepairMode::repair;
+  double backlog = kAwaitedWorkBacklog;  // See RepairScope.
+  uint64_t pull_id = 0;                  // Equal in all repetitions.
+  WIDECORE_FIELDS(key, source, backlog, pull_id)
 };
 
 }  // namespace widecore::convergence

@@ -40,7 +40,7 @@ std::vector<NodeId> select_peers(std::span<const NodeId> replicas, NodeId local_
   return peers;
 }
 
-Task<Result<RepairSummary>> synchronize_table(RepairContext& context,
+Task<Result<RepairSummary>> synchronize_table(RepairContext& context, PartitionCopier& copier,
                                               const cluster::ClusterMetadata& metadata,
                                               std::span<const NodeId> peers, SliceJob job) {
   RepairSummary summary;
@@ -56,7 +56,7 @@ Task<Result<RepairSummary>> synchronize_table(RepairContext& context,
       job.peers.push_back(
           {peer, node.get_endpoint(get_core_at_offset(slice.first_offset, node.core_count))});
     }
-    SliceSynchronizer synchronizer(context, job);
+    SliceSynchronizer synchronizer(context, copier, job);
     CO_ASSIGN_OR_RETURN(const RepairSummary part, co_await synchronizer.synchronize_slice());
     summary.merge_from(part);
   }
@@ -68,7 +68,9 @@ Task<Result<RepairSummary>> synchronize_table(RepairContext& context,
 RepairService::RepairService(rpc::RpcService& rpc, cluster::ClusterService& cluster,
                              storage::Store& store, replication::Coordinator& coordinator,
                              RepairOptions options)
-    : cluster_(cluster), context_(new RepairContext{rpc, cluster, store, coordinator, options}) {
+    : cluster_(cluster),
+      context_(new RepairContext{rpc, cluster, store, coordinator, options}),
+      copier_(std::make_unique<PartitionCopier>(*context_)) {
   context_->register_handlers();
 }
 
@@ -125,11 +127,8 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
                              keyspace_name);
       }
       if (peers.empty()) continue;
-      // Until its copy has discarded them, a gaining replica may hold rows from an earlier time as
-      // a replica, whose tombstones have been purged.
       const auto is_gaining = [&](NodeId node) {
-        return !replica_map->are_reads_joint() &&
-               std::ranges::count(replica_map->get_replicas(span.last), node) == 0;
+        return get_replica_role(*replica_map, span.last, node) == ReplicaRole::gaining;
       };
       if (is_pull_mode(mode) && is_gaining(peers.front())) continue;
       if (mode == RepairMode::repair &&
@@ -137,10 +136,6 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
         co_return make_error(ErrorCode::not_ready, "a replica is copying tokens {} to {}",
                              span.first, span.last);
       }
-      std::vector<NodeId> uncompared_replicas = select_peers(replicas, local_node, std::nullopt);
-      std::erase_if(uncompared_replicas, [&](NodeId node) {
-        return is_gaining(node) || std::ranges::count(peers, node) != 0;
-      });
       for (const auto& [table_name, table] : keyspace->tables) {
         if (std::ranges::count(table_ids, table->table_id) == 0) continue;
         const SliceJob job{
@@ -149,13 +144,11 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
             .gc_grace_seconds = static_cast<WallSeconds>(table->options.gc_grace_seconds),
             .span = span,
             .local_node = local_node,
-            .uncompared_replicas = uncompared_replicas,
-            .placement_epoch = metadata->get_topology().placement_epoch,
             .has_all_replicas = peers.size() + 1 == replicas.size(),
             .max_bytes_per_second = scope.max_bytes_per_second,
             .backlog = scope.backlog};
         CO_ASSIGN_OR_RETURN(const RepairSummary part,
-                            co_await synchronize_table(*context_, *metadata, peers, job));
+                            co_await synchronize_table(*context_, *copier_, *metadata, peers, job));
         summary.merge_from(part);
       }
     }

@@ -20,6 +20,7 @@ class Coordinator;
 
 namespace widecore::convergence {
 
+class PartitionCopier;
 struct RepairContext;
 
 // Synchronizes this core's replica with the cores that own the same tokens on other nodes, and
@@ -59,6 +60,7 @@ class RepairService {
 
   cluster::ClusterService& cluster_;
   const std::unique_ptr<RepairContext> context_;
+  const std::unique_ptr<PartitionCopier> copier_;
 };
 
 }  // namespace widecore::convergence

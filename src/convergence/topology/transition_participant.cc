@@ -150,11 +150,13 @@ bool needs_handover_repair(const cluster::Topology& topology, const ReplicatedSp
 Task<Result<>> repair_moving_spans(const RecoveryCore& core, const cluster::Topology& topology,
                                    std::span<const ReplicatedSpan> parts, NodeId peer,
                                    storage::LogSequence last_sequence) {
-  const DeliveryState state =
-      core.coordinator->get_catch_up().get_delivery_state(peer, last_sequence);
+  const replication::CatchUpService& catch_up = core.coordinator->get_catch_up();
+  DeliveryState state = catch_up.get_delivery_state(peer, last_sequence);
   if (state == DeliveryState::pending) {
     co_return make_error(ErrorCode::not_ready, "the peer has restarted");
   }
+  // Unlike a copied range, a copied partition may be newer than this transition.
+  if (catch_up.has_marked_partitions(peer)) state = DeliveryState::dropped_writes;
   const auto repair_span = [&](const ReplicatedSpan& part) -> Task<Result<>> {
     if (!needs_handover_repair(topology, part, peer, state)) co_return Result<>();
     CO_RETURN_IF_ERROR(co_await core.repair->repair_with_peer(peer, {part.span, {part.table_id}}));

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -134,11 +133,10 @@ class LargePartitionRepairTest : public RepairFixture {
   }
 };
 
-// A known issue: a repair copies a partition above 256 KiB in several mutations.
-TEST_F(LargePartitionRepairTest, RepairSplitsABatch) {
+TEST_F(LargePartitionRepairTest, RepairInstallsALargeBatchAsOneSSTable) {
   repair_batch(40);
-  const int mutation_count = count_distinct_mutations();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mutation_count, 1), "mutation_count");
+  EXPECT_LE(count_distinct_mutations(), 1);
+  EXPECT_EQ(read_metric(1, "widecore_repair_staged_sstables_total"), 1);
 }
 
 // The batch exceeds half a commit log segment of these nodes.
@@ -177,7 +175,6 @@ class ShrunkPartitionRepairTest : public RepairFixture, public testing::WithPara
   }
   // The first mutation with a row of the batch must have both.
   void expect_whole_batch(size_t index) {
-    EXPECT_LT(read_from_store(index, "key").size(), 10_KiB);
     bool has_first_row = false;
     bool has_last_row = false;
     run_on_node(index, 0, [&](CoreServices& node) {
@@ -220,7 +217,10 @@ TEST_P(ShrunkPartitionRepairTest, TwoLargeVersionsShowNoPartOfTheBatch) {
     write_to_store(0, "key", storage::encode_changes(std::vector{make_row(row, 5, "small")}));
   }
   ASSERT_OK(synchronize_ring(GetParam()));
-  for (const size_t index : {0, 2}) expect_whole_batch(index);
+  for (const size_t index : {0, 2}) {
+    EXPECT_LT(read_from_store(index, "key").size(), 10_KiB);
+    expect_whole_batch(index);
+  }
 }
 
 // Node 1 has a batch of a first and a last row. All nodes have 400 KiB between those rows, which
@@ -247,10 +247,11 @@ class PairwiseRepairTest : public ShrunkPartitionRepairTest {
 
 TEST_F(PairwiseRepairTest, RepairOfAllReplicasKeepsTheBatchWhole) {
   ASSERT_OK(synchronize_ring(1));
+  EXPECT_LT(read_from_store(0, "key").size(), 10_KiB);
   expect_whole_batch(0);
 }
 
-// The merge of nodes 0 and 1 exceeds the limit of atomic repair.
+// The merge of nodes 0 and 1 is a large partition.
 TEST_F(PairwiseRepairTest, RepairOfTwoReplicasKeepsTheBatchWhole) {
   ASSERT_OK(repair_first_two_nodes());
   expect_whole_batch(0);
@@ -263,21 +264,10 @@ TEST_F(PairwiseRepairTest, PullKeepsTheBatchWhole) {
   expect_whole_batch(0);
 }
 
-// A known issue: nodes 0 and 1 have the same input as if the partition were large.
-TEST_F(PairwiseRepairTest, KnownIssueRepairBesideAnUnreachableReplicaSplitsTheBatch) {
+TEST_F(PairwiseRepairTest, RepairBesideAnUnreachableReplicaKeepsTheBatchWhole) {
   simulation_.isolate_machine(*machines_[2]);
   ASSERT_OK(repair_first_two_nodes());
-  int partial_mutation_count = 0;
-  bool has_whole_batch = false;
-  run_on_node(0, 0, [&](CoreServices& node) {
-    return visit_log_records(*node.store, [&](const storage::LogRecord& record) {
-      const Bytes partition = record.mutation.partition;
-      partial_mutation_count += partition.contains("first row") != partition.contains("last row");
-      has_whole_batch |= partition.contains("first row") && partition.contains("last row");
-    });
-  });
-  ASSERT_GT(partial_mutation_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_whole_batch), "has_whole_batch");
+  expect_whole_batch(0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Leaders, ShrunkPartitionRepairTest, testing::Range<size_t>(0, 3));
