@@ -33,7 +33,7 @@ Task<Result<>> AddressTracker::claim_identity() {
     CO_ASSIGN_OR_RETURN(ProbeResult probe, co_await probe_for_other_process());
     // A copy that was started in isolation must not displace the original when it is connected.
     if (probe.peers.empty() && replica_.get_topology().count_participants() > 1 &&
-        !progress_.is_takeover_forced()) {
+        !progress_.is_predecessor_stopped()) {
       progress_.report_takeover_wait(fmt::format(
           "the address of this node was {}; waiting for another member or seed; if no other member "
           "has its data and the earlier process has stopped, run accept-data-loss on this node",
@@ -52,7 +52,7 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
   // Nodes that have moved find each other only by their claims. The early claim of an empty node
   // would stop a predecessor that has completed writes with other superseded nodes.
   if (has_data) CO_RETURN_IF_ERROR(co_await claim_identity());
-  while (!progress_.is_takeover_forced()) {
+  while (!progress_.is_predecessor_stopped()) {
     const bool has_claimed = owns_identity();
     CO_ASSIGN_OR_RETURN(ProbeResult probe, co_await probe_for_other_process());
     if (is_fence_provisional()) provisional_fence_nodes_ = probe.confirming_nodes;

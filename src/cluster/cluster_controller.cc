@@ -4,6 +4,7 @@
 #include "cluster/quorum_recovery.h"
 #include "cluster/replica_sets.h"
 #include "cluster/voter_policy.h"
+#include "model/features.h"
 #include "runtime/metrics.h"
 
 namespace widecore::cluster {
@@ -126,6 +127,9 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   member_->membership_manager.start();
   CO_RETURN_IF_ERROR(co_await take_over_identity(identity));
   if (is_new_member) co_await publisher_->admit_peers();
+  if (options_.assume_no_disk_rollback || start_progress_.is_disk_confirmed()) {
+    member_->raft.get_witnesses().confirm_disk();
+  }
   member_->raft.start(is_incarnation_new);
   member_->failure_detector.start(
       std::bind_front(&AddressTracker::request_exchange, &member_->address_tracker));
@@ -288,6 +292,24 @@ Task<Result<>> ClusterController::recover_metadata_quorum(std::set<NodeId> lost_
                                         member_->replica);
 }
 
+Task<Result<>> ClusterController::pass_log_barrier() {
+  const NodeId id = member_->raft.get_local_node_id();
+  const AddressClaim claim = member_->replica.get_topology().nodes[id].get_address_claim();
+  if (claim.version > logged_claim_version_ &&
+      is_feature_enabled(*member_->replica.get_state().schema, Feature::strict_verification)) {
+    CO_RETURN_IF_ERROR(co_await member_->log_client.change_topology(RecordAddressClaim{claim}));
+    logged_claim_version_ = claim.version;
+  }
+  co_return co_await member_->log_client.catch_up_with_log();
+}
+
+bool ClusterController::confirm_disk() {
+  const bool was_waiting = start_progress_.confirm_disk();
+  if (!member_) return was_waiting;
+  member_->raft.get_witnesses().confirm_disk();
+  return was_waiting || !member_->raft.get_witnesses().get_awaited_nodes().empty();
+}
+
 std::vector<std::string> ClusterController::list_problems() const {
   std::vector<std::string> problems = member_->fork_detector.list_problems();
   if (const std::set<NodeId>& voters = member_->raft.get_witnesses().get_awaited_nodes();
@@ -369,7 +391,7 @@ Result<NodeId> ClusterController::find_local_node_id(const StoredNodeState& stor
 
 bool ClusterController::has_all_voters() const {
   return get_consensus_status().voters.size() >=
-         get_target_voter_count(count_eligible_nodes(member_->replica.get_topology()));
+         get_target_voter_count(member_->replica.get_topology());
 }
 
 // A cluster whose nodes have all started should survive the loss of its founder.

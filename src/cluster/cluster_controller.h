@@ -31,6 +31,11 @@ class ClusterController {
   Task<Result<>> change_topology(const TopologyChange& change);
   Task<Result<>> check_removal(const RemoveNodes& removal);
   Task<Result<>> recover_metadata_quorum(std::set<NodeId> lost_nodes);
+  Task<Result<>> pass_log_barrier();
+  bool confirm_disk();
+  std::shared_ptr<const Topology> get_known_topology() const {
+    return member_ ? member_->replica.get_state().topology : nullptr;
+  }
   std::vector<std::string> list_problems() const;
   bool has_failing_save() const { return storage_.has_failing_save(); }
 
@@ -80,6 +85,7 @@ class ClusterController {
   std::optional<ClusterFormation> formation_;
   std::optional<CorePublisher> publisher_;
   std::unique_ptr<Member> member_;
+  uint64_t logged_claim_version_ = 0;  // Of the last claim that this process has committed.
 };
 
 }  // namespace widecore::cluster

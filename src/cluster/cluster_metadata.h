@@ -101,11 +101,12 @@ struct MissedRange {
   WIDECORE_FIELDS(keyspace, first_token, last_token, is_gained)
 };
 
-// Transitions proceed without a suspended node. Its placement may be outdated, so no node exchanges
-// data with it until it has resumed.
+// No node exchanges data with a suspended node until that has resumed. Transitions, and the
+// verification of its neighbors' disks, can therefore proceed without it.
 struct Suspension {
   std::vector<MissedRange> missed_ranges;
-  WIDECORE_FIELDS(missed_ranges)
+  Epoch epoch = 0;  // Of the entry that began it, or 0 before Feature::strict_verification.
+  WIDECORE_FIELDS(missed_ranges, epoch)
 };
 
 // The nodes, and the settings that are fixed when the cluster is founded.

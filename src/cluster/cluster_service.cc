@@ -78,6 +78,10 @@ Task<Result<>> ClusterService::catch_up_with_log() {
       [this] { return controller_->get_log_client().catch_up_with_log(); });
 }
 
+Task<Result<>> ClusterService::pass_log_barrier() {
+  return run_on_controller_core([this] { return controller_->pass_log_barrier(); });
+}
+
 Task<Result<>> ClusterService::catch_up_with_voters() {
   return run_on_controller_core(
       [this] { return controller_->get_log_client().catch_up_with_voters(); });
@@ -126,6 +130,12 @@ bool ClusterService::is_metadata_group_complete() const {
 
 StartProgress& ClusterService::get_start_progress() {
   return owned_controller_->get_start_progress();
+}
+
+bool ClusterService::confirm_disk() { return owned_controller_->confirm_disk(); }
+
+std::shared_ptr<const Topology> ClusterService::get_known_topology() const {
+  return owned_controller_->get_known_topology();
 }
 
 std::vector<std::string> ClusterService::list_problems() const {

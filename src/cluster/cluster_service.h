@@ -105,6 +105,10 @@ class ClusterService {
   // Completes when all local cores have every change that was committed before the call.
   // Errors: unavailable: there is no metadata quorum.
   Task<Result<>> catch_up_with_log();
+  // Like catch_up_with_log(), but first commits the address claim of this process. A suspension
+  // that is still in force afterwards ends for no earlier process of this node.
+  // Errors: unavailable, timeout: there is no metadata quorum.
+  Task<Result<>> pass_log_barrier();
   // Completes when all local cores have every schema change that succeeded before the call. It
   // needs no leader. Errors: unavailable: most voters do not answer. timeout.
   Task<Result<>> catch_up_with_voters();
@@ -137,6 +141,13 @@ class ClusterService {
 
   // Core 0, also before and during start().
   StartProgress& get_start_progress();
+  // Records the operator's assertion that the disk was not restored from a copy, and that no
+  // earlier process of this node runs. This process then waits for no voter that is down, and skips
+  // the address fence. Returns whether it was in such a wait. Core 0, also before and during
+  // start().
+  bool confirm_disk();
+  // Has the newest known addresses. Null until the node is a member. Core 0, also during start().
+  std::shared_ptr<const Topology> get_known_topology() const;
   // What keeps this node from the metadata log. Each text follows the node's name. Core 0.
   std::vector<std::string> list_problems() const;
   // See NodeStorage::has_failing_save(). Core 0.

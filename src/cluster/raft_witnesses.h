@@ -24,6 +24,8 @@ class RaftWitnesses {
                                          std::vector<raft::ServerId> log_voters = {});
   // The voters that are down and that fetch_witnessed_version() waits for.
   const std::set<NodeId>& get_awaited_nodes() const { return awaited_nodes_; }
+  // Ends the wait for voters that are down.
+  void confirm_disk() { has_enough_answers_ = true; }
   // The Raft state of `node` will not return, so nothing waits for it.
   void mark_node_lost(NodeId node) { lost_nodes_.insert(node); }
   const std::set<NodeId>& get_lost_nodes() const { return lost_nodes_; }

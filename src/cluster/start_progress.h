@@ -22,12 +22,22 @@ class StartProgress {
   // effect, unless the node is in a wait of report_takeover_wait().
   bool force_takeover();
   bool is_takeover_forced() const { return is_takeover_forced_; }
+  // See ClusterService::confirm_disk(). Returns whether the node is in a wait of
+  // report_takeover_wait().
+  bool confirm_disk() {
+    is_disk_confirmed_ = true;
+    return is_takeover_wait_;
+  }
+  bool is_disk_confirmed() const { return is_disk_confirmed_; }
+  // Whether the operator has asserted that no earlier process of this node runs.
+  bool is_predecessor_stopped() const { return is_takeover_forced_ || is_disk_confirmed_; }
 
  private:
   std::string reason_;
   std::optional<MonotonicTime> next_log_time_;
   bool is_takeover_wait_ = false;
   bool is_takeover_forced_ = false;
+  bool is_disk_confirmed_ = false;
 };
 
 }  // namespace widecore::cluster

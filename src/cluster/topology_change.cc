@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/suspension.h"
+#include "model/features.h"
 
 namespace widecore::cluster {
 namespace {
@@ -177,12 +178,15 @@ Result<> apply_change(Topology& topology, MetadataVersion& version,
 }
 
 Result<> apply_change(Topology& topology, MetadataVersion& version, const SuspendNodes& change) {
-  if (!topology.transition) return make_error(ErrorCode::conflict, "no topology change is running");
+  if (!change.topology_epoch && !topology.transition) {
+    return make_error(ErrorCode::conflict, "no topology change is running");
+  }
+  const bool records_epoch = is_feature_enabled(*version.schema, Feature::strict_verification);
   for (const NodeId id : change.nodes) {
     RETURN_IF_ERROR(check_is_participant(topology, id));
-    topology.suspensions.try_emplace(id);
+    topology.suspensions.try_emplace(id, Suspension{.epoch = records_epoch ? topology.epoch : 0});
   }
-  topology.transition->stage_epoch = topology.epoch;
+  if (topology.transition) topology.transition->stage_epoch = topology.epoch;
   return check_ranges_can_move(topology, *version.schema);
 }
 
@@ -205,10 +209,21 @@ Result<> apply_change(Topology& topology, MetadataVersion& /*version*/,
   return {};
 }
 
+Result<> apply_change(Topology& topology, MetadataVersion& /*version*/,
+                      const RecordAddressClaim& change) {
+  if (change.claim.node >= topology.nodes.size()) {
+    return make_error(ErrorCode::invalid_argument, "node {} does not exist", change.claim.node);
+  }
+  NodeInfo& node = topology.nodes[change.claim.node];
+  node.set_address_claim(std::max(node.get_address_claim(), change.claim));
+  return {};
+}
+
 bool affects_placement(const TopologyChange& change) {
   return !std::holds_alternative<SuspendNodes>(change) &&
          !std::holds_alternative<ResumeNode>(change) &&
-         !std::holds_alternative<ChangeCoreCount>(change);
+         !std::holds_alternative<ChangeCoreCount>(change) &&
+         !std::holds_alternative<RecordAddressClaim>(change);
 }
 
 std::shared_ptr<Topology> copy_topology(const MetadataVersion& current, Epoch epoch,
@@ -328,6 +343,12 @@ bool has_tables(const Schema& schema) {
 
 Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
                                               const TopologyChange& change, Epoch epoch) {
+  if (const auto* suspension = std::get_if<SuspendNodes>(&change);
+      suspension && suspension->topology_epoch &&
+      suspension->topology_epoch != current.topology->epoch) {
+    return make_error(ErrorCode::conflict, "the topology of epoch {} is outdated",
+                      *suspension->topology_epoch);
+  }
   const std::shared_ptr<Topology> topology =
       copy_topology(current, epoch, affects_placement(change));
   MetadataVersion version{current.schema, topology};

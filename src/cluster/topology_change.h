@@ -33,10 +33,12 @@ struct CancelTransition {
   WIDECORE_FIELDS(start_epoch)
 };
 
-// Lets the running transition proceed without nodes that are down, if that is safe.
+// Begins a Suspension of each of `nodes`, unless a running transition needs one of them.
 struct SuspendNodes {
   std::vector<NodeId> nodes;
-  WIDECORE_FIELDS(nodes)
+  // The Topology::epoch that the command requires. Without one, it requires a transition.
+  std::optional<Epoch> topology_epoch{};
+  WIDECORE_FIELDS(nodes, topology_epoch)
 };
 
 // Ends the suspension of a node whose cores all use the placement of `placement_epoch`, and that
@@ -60,10 +62,16 @@ struct ExtendTransition {
   WIDECORE_FIELDS(operation)
 };
 
+// Makes every node learn of `claim` before it applies any later entry, such as a resumption.
+struct RecordAddressClaim {
+  AddressClaim claim;
+  WIDECORE_FIELDS(claim)
+};
+
 // The index is stored in the metadata log: append new alternatives at the end.
 using TopologyChange =
     std::variant<DecommissionNode, RemoveNodes, AdvanceTransition, CancelTransition, SuspendNodes,
-                 ResumeNode, ChangeCoreCount, ExtendTransition>;
+                 ResumeNode, ChangeCoreCount, ExtendTransition, RecordAddressClaim>;
 
 // The schema and the topology after a change.
 struct MetadataVersion {

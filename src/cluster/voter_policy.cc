@@ -1,5 +1,6 @@
 #include "cluster/voter_policy.h"
 
+#include <map>
 #include <ranges>
 
 namespace widecore::cluster {
@@ -8,20 +9,50 @@ namespace {
 constexpr size_t kMaxVoterCount = 5;
 // The fewest voters that tolerate a failure.
 constexpr size_t kMinRedundantVoterCount = 3;
+// The fewest racks whose voters can tolerate the failure of any one rack.
+constexpr size_t kMinRedundantRackCount = 3;
 
 using Voters = std::vector<const NodeInfo*>;
+using Rack = std::pair<std::string_view, std::string_view>;  // With its datacenter.
+using RackSizes = std::map<Rack, size_t>;
+
+Rack get_rack(const NodeInfo& node) { return {node.datacenter, node.rack}; }
 
 // Excludes the joining nodes, and the leaving ones whose departure can no longer be cancelled.
+bool is_established(const NodeInfo& node) {
+  return node.is_participant() && node.is_in_current_ring();
+}
+
 size_t count_established_nodes(const Topology& topology) {
-  return std::ranges::count_if(topology.nodes, [](const NodeInfo& node) {
-    return node.is_participant() && node.is_in_current_ring();
-  });
+  return std::ranges::count_if(topology.nodes, is_established);
+}
+
+RackSizes count_nodes_by_rack(const Topology& topology) {
+  RackSizes sizes;
+  for (const NodeInfo& node : topology.nodes) {
+    if (is_established(node)) ++sizes[get_rack(node)];
+  }
+  return sizes;
+}
+
+// With three or more racks, none gets a majority, even while the voters of another are down.
+size_t get_max_votes_per_rack(const Topology& topology) {
+  return count_nodes_by_rack(topology).size() >= kMinRedundantRackCount
+             ? get_target_voter_count(topology) / 2
+             : kMaxVoterCount;
 }
 
 // A cancellation removes all joining nodes at once, and cannot wait for their successors. So only
 // the third vote goes to one, and only if no other node could hold it.
 bool can_joining_node_vote(const Topology& topology) {
   return count_established_nodes(topology) == kMinRedundantVoterCount - 1;
+}
+
+// A leaving node counts until the cleanup, and a joining node only as the third.
+size_t count_eligible_nodes(const Topology& topology) {
+  const bool has_joining_node =
+      std::ranges::count(topology.nodes, MemberState::joining, &NodeInfo::state) != 0;
+  return count_established_nodes(topology) + (has_joining_node && can_joining_node_vote(topology));
 }
 
 bool is_joining(const NodeInfo* node) { return node->state == MemberState::joining; }
@@ -45,11 +76,13 @@ const NodeInfo* choose_learner(const Topology& topology, const Voters& voters,
   std::pair<bool, std::pair<size_t, size_t>> best_counts;
   const bool accepts_joining_node =
       can_joining_node_vote(topology) && std::ranges::none_of(voters, is_joining);
+  const size_t max_votes_per_rack = get_max_votes_per_rack(topology);
   for (const NodeInfo& node : topology.nodes) {
     if (!node.is_in_next_ring() || get_health(node.id) != NodeHealth::up ||
         std::ranges::count(voters, &node) != 0 || (is_joining(&node) && !accepts_joining_node))
       continue;
     const std::pair counts(is_joining(&node), count_nearby_voters(node, voters));
+    if (counts.second.second >= max_votes_per_rack) continue;
     if (best_node == nullptr || counts < best_counts) {
       best_node = &node;
       best_counts = counts;
@@ -110,6 +143,7 @@ std::optional<raft::Configuration> plan_next_step(
     absl::FunctionRef<NodeHealth(NodeId)> get_health,
     absl::FunctionRef<bool(raft::ServerId)> is_caught_up) {
   Voters healthy_voters;
+  Voters failed_voters;
   raft::ServerId outgoing_voter = raft::kNoServer;
   for (const raft::ServerId voter : std::vector(configuration.voters)) {
     const NodeInfo* node = topology.find_node_by_incarnation(voter);
@@ -120,18 +154,20 @@ std::optional<raft::Configuration> plan_next_step(
     if (node == nullptr || !node->is_in_next_ring() || get_health(node->id) == NodeHealth::failed) {
       // The removal of a live voter first could leave no live majority.
       if (outgoing_voter == raft::kNoServer || !is_caught_up(voter)) outgoing_voter = voter;
+      if (node != nullptr && !is_caught_up(voter)) failed_voters.push_back(node);
     } else {
       healthy_voters.push_back(node);
     }
   }
   const auto is_up = [&](const NodeInfo* node) { return get_health(node->id) == NodeHealth::up; };
-  if (healthy_voters.size() == kMaxVoterCount && std::ranges::all_of(healthy_voters, is_up)) {
+  const size_t target_count = get_target_voter_count(topology);
+  if (healthy_voters.size() == target_count && std::ranges::all_of(healthy_voters, is_up) &&
+      (target_count == kMaxVoterCount || get_max_votes_per_rack(topology) < target_count)) {
     if (const NodeInfo* voter = find_misplaced_voter(topology, healthy_voters, get_health)) {
       outgoing_voter = voter->incarnation;
       std::erase(healthy_voters, voter);
     }
   }
-  const size_t target_count = get_target_voter_count(count_eligible_nodes(topology));
   if (healthy_voters.size() > target_count && outgoing_voter == raft::kNoServer &&
       !topology.transition && std::ranges::all_of(healthy_voters, is_up)) {
     const auto count_neighbors = [&](const NodeInfo* voter) {
@@ -160,6 +196,10 @@ std::optional<raft::Configuration> plan_next_step(
   } else if (!is_caught_up(learner)) {
     return std::nullopt;
   } else if (configuration.voters.size() >= kMaxVoterCount) {
+    // A failed voter of the learner's rack would add to that rack's votes if it returned.
+    for (const NodeInfo* voter : failed_voters) {
+      if (get_rack(*voter) == get_rack(*node)) outgoing_voter = voter->incarnation;
+    }
     std::erase(configuration.voters, outgoing_voter);
   } else {
     configuration.learners.pop_back();
@@ -170,15 +210,15 @@ std::optional<raft::Configuration> plan_next_step(
 
 }  // namespace
 
-size_t get_target_voter_count(size_t node_count) {
+size_t get_target_voter_count(const Topology& topology) {
+  size_t node_count = count_eligible_nodes(topology);
+  if (const RackSizes racks = count_nodes_by_rack(topology);
+      racks.size() >= kMinRedundantRackCount) {
+    node_count = 0;
+    for (const auto& [rack, size] : racks) node_count += std::min(size, kMaxVoterCount / 2);
+  }
   return node_count >= kMaxVoterCount ? kMaxVoterCount
                                       : std::min(node_count, kMinRedundantVoterCount);
-}
-
-size_t count_eligible_nodes(const Topology& topology) {
-  const bool has_joining_node =
-      std::ranges::count(topology.nodes, MemberState::joining, &NodeInfo::state) != 0;
-  return count_established_nodes(topology) + (has_joining_node && can_joining_node_vote(topology));
 }
 
 size_t get_min_voter_count(const Topology& topology) {

@@ -15,10 +15,9 @@ enum class NodeHealth : uint8_t {
   failed,  // Down for so long that another node should take its vote.
 };
 
-// 1, 2, 3 or 5. A fourth voter would tolerate no further failure.
-size_t get_target_voter_count(size_t node_count);
-// A leaving node counts until the cleanup, and a joining node only as the third.
-size_t count_eligible_nodes(const Topology& topology);
+// 1, 2, 3 or 5. A fourth voter would tolerate no further failure. With three or more racks, it is 5
+// only if no rack then needs three votes.
+size_t get_target_voter_count(const Topology& topology);
 // How many nodes of the next ring must vote before a transition ends: three, or all of fewer.
 size_t get_min_voter_count(const Topology& topology);
 

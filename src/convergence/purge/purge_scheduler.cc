@@ -47,8 +47,11 @@ Task<> PurgeScheduler::run_schedule() {
 Task<> PurgeScheduler::run_rounds() {
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = context_.get_metadata();
   const cluster::Topology& topology = metadata->get_topology();
+  const auto has_outdated_placement = [&](const auto& entry) {
+    return entry.second.epoch <= topology.placement_epoch;
+  };
   if (!are_all_nodes_upgraded(metadata->get_schema()) || topology.transition ||
-      !topology.suspensions.empty()) {
+      std::ranges::any_of(topology.suspensions, has_outdated_placement)) {
     co_return;
   }
   const auto is_holder_up = [&](ReplicaPair pair) {

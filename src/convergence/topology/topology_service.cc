@@ -18,11 +18,6 @@ constexpr Duration kResumptionWaitTimeout = 10s;
 constexpr Duration kLostNodesRequestTimeout = 1s;
 constexpr Duration kNodeStartTimeout = 15s;
 
-bool is_suspended(const cluster::ClusterMetadata& metadata) {
-  return metadata.get_local_node().is_participant() &&
-         !metadata.get_topology().is_active(metadata.get_local_node_id());
-}
-
 std::vector<NodeId> list_departing_nodes(const cluster::TopologyChange& change) {
   if (const auto* removal = std::get_if<cluster::RemoveNodes>(&change)) return removal->nodes;
   if (const auto* leave = std::get_if<cluster::DecommissionNode>(&change)) return {leave->node};
@@ -36,9 +31,9 @@ Task<> TopologyService::start_service() {
       [this](const auto&, const auto&) { metadata_changed_.notify_all(); });
   // A suspended node may have gained ranges that are not among its losses yet.
   co_await context_.run_on_cores([](const RecoveryCore& core) {
-    core.gate->set_suspended(is_suspended(*core.cluster->get_metadata()));
+    core.gate->set_suspended(is_local_node_suspended(*core.cluster->get_metadata()));
     core.cluster->add_metadata_listener([&core](const auto&, const auto& metadata) {
-      core.gate->set_suspended(is_suspended(metadata));
+      core.gate->set_suspended(is_local_node_suspended(metadata));
     });
   });
   co_await report_core_count();
@@ -62,24 +57,13 @@ Task<> TopologyService::report_core_count() {
 Task<> TopologyService::run_resumption_loop() {
   while (true) {
     co_await report_core_count();
-    if (!is_suspended(*context_.get_metadata())) {
+    if (!is_local_node_suspended(*context_.get_metadata())) {
       co_await metadata_changed_.wait();
-    } else if (const Result<> resumed = co_await resume_local_node(); !resumed) {
+    } else if (const Result<> resumed = co_await suspensions_.resume_local_node(); !resumed) {
       log_debug("cannot end the suspension yet: {}", resumed.error().message);
       co_await sleep_for(kRetryDelay);
     }
   }
-}
-
-Task<Result<>> TopologyService::resume_local_node() {
-  const auto metadata = context_.get_metadata();
-  CO_RETURN_IF_ERROR(co_await participant_.prepare_resumption(metadata));
-  // A read that was planned with an outdated placement must expire while the peers refuse it.
-  if (has_joined_ring_) co_await sleep_for(read_timeout_);
-  CO_RETURN_IF_ERROR(co_await context_.get_cluster().change_topology(cluster::ResumeNode{
-      metadata->get_local_node_id(), metadata->get_topology().placement_epoch}));
-  log_info("this node has caught up with the topology changes that proceeded without it");
-  co_return Result<>();
 }
 
 Task<Result<>> TopologyService::join_ring() {
@@ -98,10 +82,10 @@ Task<Result<>> TopologyService::join_ring() {
   // The operator's next change needs the cleanup to have ended.
   if (was_joining) co_await wait_for_cleanup();
   const MonotonicTime deadline = get_monotonic_time() + kResumptionWaitTimeout;
-  while (is_suspended(*context_.get_metadata())) {
+  while (is_local_node_suspended(*context_.get_metadata())) {
     if (!co_await metadata_changed_.wait_until(deadline)) break;
   }
-  has_joined_ring_ = true;
+  suspensions_.start();
   if (context_.get_metadata()->get_local_node().is_participant()) co_return Result<>();
   co_return make_error(ErrorCode::invalid_configuration,
                        "this node has been removed from the cluster; to add it again, start it "

@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "convergence/topology/suspension_manager.h"
 #include "convergence/topology/transition_leader.h"
 
 namespace widecore::convergence {
@@ -15,7 +16,7 @@ class TopologyService {
 
   // `read_timeout` bounds the duration of the reads that this node coordinates.
   TopologyService(RecoveryContext& context, Duration read_timeout)
-      : context_(context), read_timeout_(read_timeout) {}
+      : context_(context), suspensions_(context, participant_, read_timeout) {}
 
   // Call before RecoveryService::start_service(), whose witnesses cannot reach the node until it
   // has reported a new core count and ended a suspension. The first needs the metadata quorum.
@@ -43,18 +44,16 @@ class TopologyService {
  private:
   Task<> report_core_count();
   Task<> run_resumption_loop();
-  Task<Result<>> resume_local_node();
   Task<> wait_for_cleanup();
   Task<> release_starting_nodes(std::vector<NodeId> lost_nodes);
   Result<> check_live_nodes_suffice(const cluster::TopologyChange& change,
                                     const std::set<NodeId>& starting_nodes = {}) const;
 
   RecoveryContext& context_;
-  const Duration read_timeout_;
   ConditionVariable metadata_changed_;
   TransitionParticipant participant_{context_};
   TransitionLeader leader_{context_, participant_, metadata_changed_};
-  bool has_joined_ring_ = false;
+  SuspensionManager suspensions_;
 };
 
 }  // namespace widecore::convergence

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace widecore::cluster {
 namespace {
 
@@ -45,6 +47,41 @@ TEST(VoterPolicyTest, CancellationOfJoinsLeavesAMajority) {
   EXPECT_THAT(choose_voters({normal, joining, joining}), testing::ElementsAre(1));
   EXPECT_THAT(choose_voters({normal, normal, normal, leaving, leaving, joining, joining}),
               testing::UnorderedElementsAre(1, 2, 3));
+}
+
+// Node N is in the rack `racks[N]`, and has the server id N + 1. Returns the racks of the voters.
+std::string choose_voter_racks(std::string_view racks, std::vector<raft::ServerId> voters,
+                               const std::set<NodeId>& failed_nodes = {}) {
+  Topology topology;
+  for (const char rack : racks) {
+    const NodeId id = topology.nodes.size();
+    topology.nodes.push_back(
+        {.id = id, .incarnation = id + 1U, .rack = {rack}, .tokens = {Token{id}}});
+  }
+  raft::Configuration configuration{.voters = std::move(voters)};
+  while (auto next = plan_configuration_change(
+             topology, configuration,
+             [&](NodeId id) {
+               return failed_nodes.contains(id) ? NodeHealth::failed : NodeHealth::up;
+             },
+             [&](raft::ServerId server) { return !failed_nodes.contains(server - 1); })) {
+    configuration = std::move(*next);
+  }
+  std::string voter_racks;
+  for (const raft::ServerId voter : configuration.voters) voter_racks += racks[voter - 1];
+  std::ranges::sort(voter_racks);
+  return voter_racks;
+}
+
+TEST(VoterPolicyTest, FailedRackGivesNoOtherRackAMajority) {
+  EXPECT_EQ(choose_voter_racks("aaabbbccc", {1, 2, 4, 5, 7}, {0, 1, 2}), "abbcc");
+  EXPECT_EQ(choose_voter_racks("aabc", {1, 3, 4}, {3}), "abc");
+}
+
+TEST(VoterPolicyTest, ThirdRackEndsTheMajorityOfTheFirst) {
+  EXPECT_EQ(choose_voter_racks("aaabbc", {1, 2, 3, 4, 5}), "aabbc");
+  EXPECT_EQ(choose_voter_racks("aabc", {1, 2, 3}), "abc");
+  EXPECT_EQ(choose_voter_racks("aaaabc", {1, 2, 3, 4, 5}), "abc");
 }
 
 }  // namespace

@@ -1,0 +1,116 @@
+#include "convergence/topology/suspension_manager.h"
+
+#include "base/logging.h"
+#include "model/features.h"
+
+namespace widecore::convergence {
+namespace {
+
+constexpr Duration kPollPeriod = 1s;
+constexpr Duration kSuspensionDelay = 10s;
+// A planned restart usually ends within this time, and then costs no entry of the metadata log.
+constexpr Duration kDrainedNodeSuspensionDelay = 5min;
+constexpr Duration kMaxResumptionCommitDuration = 1s;
+// With fewer voters, one more failure would leave no quorum for the resumption.
+constexpr size_t kMinVoterCount = 5;
+// The nodes of a failed rack return together, and each resumption is an entry of the metadata log.
+constexpr size_t kMaxDownNodeCount = 2;
+
+// Whether no transition has run, or is running, since the local node was suspended.
+bool is_placement_unchanged(const cluster::ClusterMetadata& metadata) {
+  const cluster::Topology& topology = metadata.get_topology();
+  return !topology.transition &&
+         topology.placement_epoch < topology.suspensions.at(metadata.get_local_node_id()).epoch;
+}
+
+}  // namespace
+
+bool is_local_node_suspended(const cluster::ClusterMetadata& metadata) {
+  return metadata.get_local_node().is_participant() &&
+         !metadata.get_topology().is_active(metadata.get_local_node_id());
+}
+
+void SuspensionManager::start() {
+  is_started_ = true;
+  spawn(SchedulingClass::system, run_loop());
+}
+
+Task<Result<>> SuspensionManager::resume_local_node() {
+  const auto metadata = context_.get_metadata();
+  if (!is_local_node_suspended(*metadata)) co_return Result<>();
+  if (co_await get_log_commit_duration() > kMaxResumptionCommitDuration) {
+    co_return make_error(ErrorCode::not_ready, "the commit log is stalled");
+  }
+  if (!is_placement_unchanged(*metadata)) {
+    CO_RETURN_IF_ERROR(co_await participant_.prepare_resumption(metadata));
+    // A read that was planned with an outdated placement must expire while the peers refuse it.
+    if (is_started_) co_await sleep_for(read_timeout_);
+  }
+  CO_RETURN_IF_ERROR(co_await context_.get_cluster().change_topology(cluster::ResumeNode{
+      metadata->get_local_node_id(), metadata->get_topology().placement_epoch}));
+  log_info("this node has ended its suspension");
+  co_return Result<>();
+}
+
+Task<> SuspensionManager::run_loop() {
+  while (true) {
+    co_await sleep_for(kPollPeriod);
+    const auto consensus = co_await context_.get_cluster().get_consensus_status();
+    const auto metadata = context_.get_metadata();
+    const bool can_suspend =
+        is_feature_enabled(metadata->get_schema(), Feature::strict_verification) &&
+        consensus.voters.size() >= kMinVoterCount && !metadata->get_topology().transition &&
+        cluster::has_tables(metadata->get_schema());
+    if (can_suspend && consensus.leader == metadata->get_local_node_id()) {
+      co_await suspend_down_nodes();
+    } else {
+      down_times_.clear();
+    }
+    if (can_suspend) co_await suspend_local_node_if_stalled();
+  }
+}
+
+Task<> SuspensionManager::suspend_down_nodes() {
+  cluster::ClusterService& cluster = context_.get_cluster();
+  const auto metadata = context_.get_metadata();
+  const MonotonicTime now = get_monotonic_time();
+  cluster::SuspendNodes suspension{.topology_epoch = metadata->get_topology().epoch};
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (!metadata->get_topology().is_active(node.id) || cluster.is_node_up(node.id)) {
+      down_times_.erase(node.id);
+      continue;
+    }
+    const Duration delay =
+        cluster.has_announced_stop(node.id) ? kDrainedNodeSuspensionDelay : kSuspensionDelay;
+    if (now - down_times_.try_emplace(node.id, now).first->second >= delay) {
+      suspension.nodes.push_back(node.id);
+    }
+  }
+  if (suspension.nodes.empty() || down_times_.size() > kMaxDownNodeCount) co_return;
+  if (!co_await cluster.change_topology(suspension)) co_return;
+  for (const NodeId id : suspension.nodes) {
+    log_info("suspended {}, which is down", context_.format_node(id));
+  }
+}
+
+// A stalled node still serves reads, which a quorum may need if another node has failed.
+Task<> SuspensionManager::suspend_local_node_if_stalled() {
+  if (co_await get_log_commit_duration() < kSuspensionDelay) co_return;
+  const auto metadata = context_.get_metadata();
+  const cluster::Topology& topology = metadata->get_topology();
+  const auto is_down = [this](const cluster::NodeInfo& node) {
+    return node.is_participant() && !context_.get_cluster().is_node_up(node.id);
+  };
+  if (!topology.suspensions.empty() || std::ranges::any_of(topology.nodes, is_down)) co_return;
+  if (co_await context_.get_cluster().change_topology(
+          cluster::SuspendNodes{{metadata->get_local_node_id()}, topology.epoch})) {
+    log_warning("this node is suspended, because its commit log is stalled");
+  }
+}
+
+Task<Duration> SuspensionManager::get_log_commit_duration() {
+  co_return std::ranges::max(co_await context_.run_on_cores(
+      [](const RecoveryCore& core) { return core.store->get_log_commit_duration(); }));
+}
+
+}  // namespace widecore::convergence
