@@ -5,7 +5,6 @@
 #include "replication/catch_up/cursor_file.h"
 #include "runtime/file.h"
 #include "runtime/process.h"
-#include "runtime/record_file.h"
 #include "storage/lsm/span_export.h"
 #include "storage/retired_store.h"
 #include "storage/store_paths.h"
@@ -13,6 +12,8 @@
 namespace widecore::server {
 namespace {
 
+using convergence::LayoutChange;
+using convergence::RetiredGeneration;
 using replication::CursorState;
 using replication::get_cursor_path;
 using replication::kAllPeers;
@@ -32,17 +33,21 @@ std::string get_copy_directory(const std::string& generation) {
   return generation + "/layout_copy";
 }
 
-// Stores are imported in ascending order. This file of a generation has the first core whose store
-// must still exist. Earlier releases do not write it.
-constexpr RecordFormat kNextCoreFormat{"WCNEXTCORE", 1};
+std::string get_generation_path(const std::string& data_directory, uint64_t generation_id) {
+  return fmt::format("{}/{}{:016x}", data_directory, kGenerationPrefix, generation_id);
+}
 
-std::string get_next_core_path(const std::string& generation) { return generation + "/next_core"; }
+std::string get_change_path(const std::string& data_directory) {
+  return data_directory + "/core_change";
+}
 
-// The log positions of a generation's stores at their retirement. Earlier releases do not write it.
-constexpr RecordFormat kLogPositionsFormat{"WCLOGPOSITIONS", 1};
+Task<Result<LayoutChange>> load_change(const std::string& data_directory) {
+  return convergence::load_layout_change(get_recovery_state_path(data_directory),
+                                         get_change_path(data_directory));
+}
 
-std::string get_log_positions_path(const std::string& generation) {
-  return generation + "/log_positions";
+Task<Result<>> save_change(const std::string& data_directory, const LayoutChange& change) {
+  return convergence::save_layout_change(get_change_path(data_directory), change);
 }
 
 Task<Result<std::vector<std::string>>> list_generations(std::string data_directory) {
@@ -123,7 +128,8 @@ Task<Result<>> record_missing_stores(std::string data_directory, uint32_t core_c
       co_await convergence::load_recovery_state(get_recovery_state_path(data_directory));
   // Recovery handles an unusable state.
   if (!state || state->boots.empty()) co_return {};
-  const convergence::LogPositions& required = state->layout_change_positions;
+  CO_ASSIGN_OR_RETURN(const LayoutChange change, co_await load_change(data_directory));
+  const convergence::LogPositions& required = change.log_positions;
   if (required.empty() && state->boots.back().log_positions.size() != core_count) co_return {};
   if (!required.empty()) core_count = required.size();
   for (CoreId core = 0; core < core_count; ++core) {
@@ -148,19 +154,31 @@ Task<Result<bool>> has_stores(std::string generation) {
       entries, [](const DirectoryEntry& entry) { return entry.name.starts_with(kStorePrefix); });
 }
 
-// Moves RecoveryState::layout_change_positions to `generation`. Call it before any store moves, so
-// that they never apply to the stores of the next layout.
-Task<Result<>> retire_log_positions(std::string data_directory, std::string generation) {
-  const std::string state_path = get_recovery_state_path(data_directory);
-  // A killed process may have left the replacement of the recovery state unsynced.
-  CO_RETURN_IF_ERROR(co_await sync_directory(data_directory));
-  CO_ASSIGN_OR_RETURN(const convergence::LogPositions positions,
-                      co_await convergence::load_layout_change_positions(state_path));
+// Moves LayoutChange::log_positions to a new generation. Call it before any store moves, so that
+// they never apply to the stores of the next layout. Repeating it has no effect.
+Task<Result<>> retire_log_positions(std::string data_directory) {
+  CO_ASSIGN_OR_RETURN(LayoutChange change, co_await load_change(data_directory));
+  const convergence::LogPositions positions = std::exchange(change.log_positions, {});
   if (positions.empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await record_missing_stores(data_directory, positions.size()));
-  CO_RETURN_IF_ERROR(co_await save_record_file(kLogPositionsFormat,
-                                               get_log_positions_path(generation), positions));
-  co_return co_await convergence::save_layout_change_positions(state_path, {});
+  RetiredGeneration& generation = change.generations.emplace_back(get_random()());
+  for (CoreId core = 0; core < positions.size(); ++core)
+    generation.log_positions[core] = positions[core];
+  co_return co_await save_change(data_directory, change);
+}
+
+Task<Result<>> record_missing_retired_stores(std::string data_directory, LayoutChange change) {
+  for (const RetiredGeneration& generation : change.generations) {
+    const std::string path = get_generation_path(data_directory, generation.id);
+    for (const auto& [core, position] : generation.log_positions) {
+      // The inspection before its retirement has given even a new store a manifest.
+      CO_ASSIGN_OR_RETURN(const bool has_files,
+                          co_await storage::check_store_has_files(get_store_directory(path, core)));
+      if (has_files) continue;
+      CO_RETURN_IF_ERROR(co_await record_store_loss(data_directory, path, core, "it has no files"));
+    }
+  }
+  co_return {};
 }
 
 Task<convergence::LogPositions> get_durable_positions(std::span<storage::Store* const> stores) {
@@ -187,14 +205,9 @@ Task<Result<>> finish_retirement(std::string data_directory) {
   if (layout) {
     CO_RETURN_IF_ERROR(co_await create_directories(get_copy_directory(generation)));
     CO_RETURN_IF_ERROR(co_await write_sharding_layout(get_copy_directory(generation), *layout));
-    CO_RETURN_IF_ERROR(co_await retire_log_positions(data_directory, generation));
+    CO_RETURN_IF_ERROR(co_await retire_log_positions(data_directory));
     CO_ASSIGN_OR_RETURN(const auto stores,
                         co_await measure_stores(data_directory, layout->core_count));
-    CO_ASSIGN_OR_RETURN(const bool has_moved_stores, co_await has_stores(generation));
-    if (!has_moved_stores && !stores.empty()) {
-      CO_RETURN_IF_ERROR(co_await save_record_file(kNextCoreFormat, get_next_core_path(generation),
-                                                   stores.begin()->first));
-    }
     for (const auto& [core, size_bytes] : stores) {
       CO_RETURN_IF_ERROR(co_await rename_durably(get_store_directory(data_directory, core),
                                                  get_store_directory(generation, core)));
@@ -204,8 +217,10 @@ Task<Result<>> finish_retirement(std::string data_directory) {
   } else if (layout.error().code != ErrorCode::not_found) {
     co_return std::unexpected(layout.error());
   }
-  co_return co_await rename_durably(
-      generation, fmt::format("{}/{}{:016x}", data_directory, kGenerationPrefix, get_random()()));
+  // A generation is unlisted only if the list or the recovery state is lost, or was never needed.
+  CO_ASSIGN_OR_RETURN(const LayoutChange change, co_await load_change(data_directory));
+  const uint64_t id = change.generations.empty() ? get_random()() : change.generations.back().id;
+  co_return co_await rename_durably(generation, get_generation_path(data_directory, id));
 }
 
 // Adds the marks of `added` to the cursor file of a new store, whose cursor stays at the first
@@ -226,26 +241,16 @@ Task<Result<>> add_repair_marks(std::string store_directory, CursorState added) 
 class GenerationImporter {
  public:
   GenerationImporter(std::string data_directory, std::string generation, uint32_t core_count,
-                     std::span<storage::Store* const> stores)
+                     std::span<storage::Store* const> stores, LayoutChange& change)
       : data_directory_(std::move(data_directory)),
         generation_(std::move(generation)),
         core_count_(core_count),
-        stores_(stores) {}
+        stores_(stores),
+        change_(change) {}
 
   // Stores are imported together as far as half of the free space allows.
   Task<Result<>> import_stores() {
     CO_ASSIGN_OR_RETURN(auto sizes, co_await measure_stores(generation_, core_count_));
-    const Result<CoreId> next_core =
-        co_await load_record_file<CoreId>(kNextCoreFormat, get_next_core_path(generation_));
-    for (CoreId core = next_core.value_or(sizes.empty() ? core_count_ : sizes.begin()->first);
-         core < core_count_; ++core) {
-      // The inspection before its retirement has given even a new store a manifest.
-      CO_ASSIGN_OR_RETURN(const bool has_files, co_await storage::check_store_has_files(
-                                                    get_store_directory(generation_, core)));
-      if (has_files) continue;
-      CO_RETURN_IF_ERROR(
-          co_await record_store_loss(data_directory_, generation_, core, "it has no files"));
-    }
     while (!sizes.empty()) {
       log_info("moving data from {} cores to {}: {} stores are left", core_count_, stores_.size(),
                sizes.size());
@@ -259,29 +264,33 @@ class GenerationImporter {
       for (const CoreId core : group) CO_RETURN_IF_ERROR(co_await carry_over_backlog(core));
       CO_RETURN_IF_ERROR(co_await copy_stores(group));
       // From the next step on, the new stores have the only copy of `group`.
-      const convergence::LogPositions positions = co_await get_durable_positions(stores_);
-      CO_RETURN_IF_ERROR(co_await convergence::save_layout_change_positions(
-          get_recovery_state_path(data_directory_), positions));
-      CO_RETURN_IF_ERROR(co_await save_record_file<CoreId>(
-          kNextCoreFormat, get_next_core_path(generation_), group.back() + 1));
+      change_.log_positions = co_await get_durable_positions(stores_);
+      for (const CoreId core : group) get_listed_stores().erase(core);
+      CO_RETURN_IF_ERROR(co_await save_change(data_directory_, change_));
       for (const CoreId core : group) CO_RETURN_IF_ERROR(co_await remove_store(core));
     }
     co_return {};
   }
 
  private:
+  std::map<uint32_t, storage::LogSequence>& get_listed_stores() {
+    const auto listed = std::ranges::find(change_.generations, generation_, [&](const auto& each) {
+      return get_generation_path(data_directory_, each.id);
+    });
+    return (listed == change_.generations.end() ? unlisted_generation_ : *listed).log_positions;
+  }
+
   std::pair<CoreId, CoreId> find_new_cores(CoreId old_core) const {
     return storage::find_overlapping_cores(old_core, core_count_, stores_.size());
   }
 
   // The new logs get the unflushed records, and replay them to their peers. If a peer may lack
   // anything else, only a repair can deliver it.
-  Task<Result<>> carry_over_backlog(CoreId old_core) const {
+  Task<Result<>> carry_over_backlog(CoreId old_core) {
     CO_ASSIGN_OR_RETURN(const storage::RetiredLogBounds bounds,
                         co_await inspect_store(data_directory_, generation_, old_core));
-    const auto required = co_await load_record_file<convergence::LogPositions>(
-        kLogPositionsFormat, get_log_positions_path(generation_));
-    if (required && old_core < required->size() && bounds.last_sequence < (*required)[old_core]) {
+    if (const auto required = get_listed_stores().find(old_core);
+        required != get_listed_stores().end() && bounds.last_sequence < required->second) {
       CO_RETURN_IF_ERROR(
           co_await record_store_loss(data_directory_, generation_, old_core, kShortenedLogReason));
     }
@@ -344,6 +353,8 @@ class GenerationImporter {
   const std::string generation_;
   const uint32_t core_count_;
   const std::span<storage::Store* const> stores_;
+  LayoutChange& change_;
+  RetiredGeneration unlisted_generation_;
 };
 
 // Returns nothing if the generation has been imported, and only partly removed.
@@ -379,8 +390,11 @@ Task<Result<>> retire_outdated_stores(std::string data_directory, ShardingLayout
                         co_await inspect_store(data_directory, data_directory, core));
     positions.push_back(bounds.last_sequence);
   }
-  CO_RETURN_IF_ERROR(co_await convergence::record_layout_change(
-      get_recovery_state_path(data_directory), positions));
+  CO_ASSIGN_OR_RETURN(LayoutChange change, co_await load_change(data_directory));
+  change.log_positions = std::move(positions);
+  CO_RETURN_IF_ERROR(co_await save_change(data_directory, change));
+  CO_RETURN_IF_ERROR(
+      co_await convergence::record_layout_change(get_recovery_state_path(data_directory), change));
   CO_RETURN_IF_ERROR(
       co_await create_directories(fmt::format("{}/{}", data_directory, kUnfinishedGenerationName)));
   co_return co_await finish_retirement(data_directory);
@@ -388,13 +402,15 @@ Task<Result<>> retire_outdated_stores(std::string data_directory, ShardingLayout
 
 Task<Result<>> import_retired_stores(std::string data_directory,
                                      std::span<storage::Store* const> stores) {
+  CO_ASSIGN_OR_RETURN(LayoutChange change, co_await load_change(data_directory));
+  CO_RETURN_IF_ERROR(co_await record_missing_retired_stores(data_directory, change));
   CO_ASSIGN_OR_RETURN(const auto generations, co_await list_generations(data_directory));
   for (const std::string& generation : generations) {
     // A killed process may have left the rename of an imported store unsynced.
     CO_RETURN_IF_ERROR(co_await sync_directory(generation));
     CO_ASSIGN_OR_RETURN(const auto layout, co_await read_generation_layout(generation));
     if (layout) {
-      GenerationImporter importer(data_directory, generation, layout->core_count, stores);
+      GenerationImporter importer(data_directory, generation, layout->core_count, stores, change);
       CO_RETURN_IF_ERROR(co_await importer.import_stores());
     }
     CO_RETURN_IF_ERROR(co_await remove_directory_tree(generation));

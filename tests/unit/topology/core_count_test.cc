@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "runtime/file.h"
 #include "server/core_redistribution.h"
 #include "unit/topology/topology_fixture.h"
@@ -242,8 +240,8 @@ TEST_F(CoreCountTest, RetiredLogThatIsLostBeforeTheImportIsCopiedAgain) {
   expect_rebuild(3, 2);
 }
 
-// A known issue: the import compares no positions without a readable file `log_positions`.
-TEST_F(CoreCountTest, KnownIssueRetiredLogThatIsLostWithItsPositionsRecordsNoLoss) {
+// A change that an earlier release began has no file `core_change` either.
+TEST_F(CoreCountTest, RetiredLogThatIsLostWithItsPositionsIsCopiedAgain) {
   simulation_.run_for(5s);
   start_with_cores(4);
   wait_for_recovery();
@@ -254,19 +252,15 @@ TEST_F(CoreCountTest, KnownIssueRetiredLogThatIsLostWithItsPositionsRecordsNoLos
       simulation_.run_until([&] { return !find_retired_directory("/core1/log/").empty(); }, 1min));
   machines_[kNode]->kill_process();
   const std::string log_directory = find_retired_directory("/core1/log/");
-  const std::string generation = log_directory.substr(0, log_directory.find("/core1/"));
   remove_directory_durably(log_directory);
   ASSERT_OK(simulation_.run_task(*machines_[kNode], [&]() -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(co_await remove_file(generation + "/log_positions"));
-    co_return co_await sync_directory(generation);
+    CO_RETURN_IF_ERROR(co_await remove_file("/data/core_change"));
+    co_return co_await sync_directory("/data");
   }));
-  start_with_cores(3);
-  ASSERT_NO_FATAL_FAILURE(wait_for_recovery());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0), "kRebuiltSpans");
+  expect_rebuild(3, 2);
 }
 
-// A known issue: only the generation's directory records that stores await their import.
-TEST_F(CoreCountTest, KnownIssueRemovedGenerationRecordsNoLoss) {
+TEST_F(CoreCountTest, RemovedGenerationIsCopiedAgain) {
   write_all_keys(2);
   simulation_.run_for(5s);
   start_with_cores(3);
@@ -275,9 +269,29 @@ TEST_F(CoreCountTest, KnownIssueRemovedGenerationRecordsNoLoss) {
   machines_[kNode]->kill_process();
   const std::string log_directory = find_retired_directory("/core1/log/");
   remove_directory_durably(log_directory.substr(0, log_directory.find("/core1/")));
-  start_with_cores(3);
-  ASSERT_NO_FATAL_FAILURE(wait_for_recovery());
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(read_metric(kNode, kRebuiltSpans), 0), "kRebuiltSpans");
+  expect_rebuild(3, 2);
+}
+
+TEST_F(CoreCountTest, RemovalOfOldStoresAtAnyTimeOfTheMoveLosesNothing) {
+  SimulatedDisk& disk = machines_[kNode]->get_disk();
+  Random& random = simulation_.get_random();
+  for (int version = 2; version < 22; ++version) {
+    write_all_keys(version);
+    simulation_.run_for(5s);
+    const uint32_t core_count = version % 2 == 0 ? 3 : 2;
+    start_with_cores(core_count);
+    ASSERT_TRUE(simulation_.run_until([&] { return has_retired_files(); }, 1min));
+    simulation_.run_for(20us * random.draw_between(0, uint64_t{1} << random.draw_between(4, 11)));
+    machines_[kNode]->cut_power();
+    std::set<std::string> generations;
+    for (const std::string& path : disk.list_files()) {
+      if (path.starts_with("/data/retir")) generations.insert(path.substr(0, path.find('/', 6)));
+    }
+    for (const std::string& generation : generations) remove_directory_durably(generation);
+    start_with_cores(core_count);
+    ASSERT_NO_FATAL_FAILURE(wait_for_recovery());
+    ASSERT_NO_FATAL_FAILURE(expect_stored_keys(kNode, version));
+  }
 }
 
 TEST_F(CoreCountTest, CrashesAndPowerLossesRecordNoLoss) {
