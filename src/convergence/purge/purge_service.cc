@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
+#include "model/features.h"
 #include "runtime/cross_core.h"
 #include "runtime/file.h"
 #include "runtime/record_file.h"
@@ -135,6 +136,11 @@ void visit_local_ranges(const cluster::ClusterMetadata& metadata, Visitor visit_
   }
 }
 
+// This file exists once the state has the first-write times of all data from earlier releases.
+std::string get_tracking_marker_path(const PurgeOptions& options) {
+  return options.state_path + "_tracked";
+}
+
 Task<Result<PurgeState>> load_state_file(std::string path, FirstWriteTracker& first_writes) {
   CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
   Result<PurgeState> state =
@@ -195,8 +201,9 @@ Task<> PurgeService::start_service() {
     if (addition != PurgeState(addition.get_reset()))
       spawn(merge_with_retries(std::move(addition)));
   });
-  if (get_metadata()->get_schema().feature_level < kFirstWriteFeatureLevel &&
-      get_state().get_table_id_limit() != 0) {
+  const Result<bool> has_marker = co_await check_path_exists(get_tracking_marker_path(options_));
+  if (!has_marker.value_or(false) ||
+      !is_feature_enabled(get_metadata()->get_schema(), Feature::first_write_times)) {
     spawn(record_untracked_tables());
   }
   const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
@@ -606,6 +613,8 @@ Task<> PurgeService::merge_with_retries(PurgeState addition) {
 
 // A node that joined during the upgrade has the data of an earlier release without its state file.
 Task<> PurgeService::record_untracked_tables() {
+  const bool is_final =
+      is_feature_enabled(get_metadata()->get_schema(), Feature::first_write_times);
   PurgeState state = get_state();
   // An earlier release may have purged a table until it was empty, or before its hold.
   const TableId table_id_limit = state.get_table_id_limit();
@@ -616,6 +625,9 @@ Task<> PurgeService::record_untracked_tables() {
   }
   co_await first_writes_.add_untracked_tables(state);
   co_await merge_with_retries(std::move(state));
+  while (is_final && !co_await replace_file(get_tracking_marker_path(options_), {})) {
+    co_await sleep_for(kRecoveryRetryInterval);
+  }
 }
 
 Task<Result<>> PurgeService::record_erasure() {
