@@ -25,7 +25,6 @@ enum class Feature : uint8_t {
 
   // Release 0.4.0.
   strict_verification = 5,  // Includes suspension outside transitions, and logged address claims.
-  logged_purge_time = 5,
   timestamp_floors = 5,
   machine_fingerprints = 5,
   partition_views = 5,
