@@ -1,6 +1,7 @@
 #include "replication/coordinator.h"
 
 #include "base/logging.h"
+#include "model/features.h"
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/forwarding_handler.h"
 #include "replication/read/range_scan.h"
@@ -91,13 +92,16 @@ struct Coordinator::Components {
 
   ReadPlanner read_planner{options, planner, directory, deliveries};
   ReadCoalescer coalescer{hot_keys};
-  ReadRepairer repairer{cluster,     store,        directory, local_replica,
+  ReadRepairer repairer{cluster,     directory,    deliveries, local_replica,
                         read_rounds, write_rounds, metrics};
   SingleReader single_reader{local_replica, tracked_read_rule, hot_keys,
                              read_rounds,   repairer,          metrics};
   ReadBatcher batcher{local_replica, tracked_read_rule, hot_keys, read_rounds,
                       read_planner,  single_reader,     metrics};
-  ReadCoordinator reads{cluster, read_planner, coalescer, batcher, single_reader, forwarder};
+  ViewReader view_reader{rpc,          cluster,     local_replica, tracked_read_rule,
+                         read_planner, read_rounds, repairer,      metrics};
+  ReadCoordinator reads{cluster,       read_planner, coalescer, batcher,
+                        single_reader, view_reader,  forwarder};
   ReadRelay relay{directory, deliveries, local_replica, forwarder, reads};
   ScanCoordinator scans{local_replica, planner, read_rounds, relay};
 
@@ -178,6 +182,20 @@ std::optional<Task<Result<ReadResult>>> Coordinator::start_read(BatchedRead& rea
   }
   return components_->coalescer.admit_read(components_->relay, *read.replica_map, read.command,
                                            read.options);
+}
+
+bool Coordinator::supports_read_views() const {
+  return is_feature_enabled(components_->cluster.get_metadata()->get_schema(),
+                            Feature::partition_views);
+}
+
+void Coordinator::close_view(Token token, ReadView& view) {
+  if (!view.is_open()) return;
+  const CoreId core = components_->directory.get_local_owning_core(token);
+  spawn(run_on_core(core, [owner = components_->components_by_core[core], token,
+                           snapshot_ids = std::exchange(view.snapshot_ids, {})] {
+    owner->view_reader.close_snapshots(token, snapshot_ids);
+  }));
 }
 
 Task<Result<ScanResult>> Coordinator::scan(const ReplicaMap& replica_map,

@@ -73,6 +73,11 @@ class Coordinator {
   // then ends it later through the functions of `read`.
   std::optional<Task<Result<ReadResult>>> start_read(BatchedRead& read);
 
+  // Whether all nodes understand RequestOptions::view.
+  bool supports_read_views() const;
+  // Releases the snapshots of `view`, which has read the partition with `token`, without waiting.
+  void close_view(Token token, ReadView& view);
+
   // Scans across ring ranges and cores. With has_more the result may be short of its limits. Any
   // partition's result may have has_more because of the slice's row limit; only the last one's can
   // have it for another reason, and the caller then continues that partition with read().

@@ -84,7 +84,7 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
   if (request.consistency > ConsistencyLevel::local_one) {
     co_return make_error(ErrorCode::protocol_error, "unknown consistency level");
   }
-  const RequestOptions options{
+  RequestOptions options{
       request.consistency,
       get_monotonic_time() + std::clamp(request.timeout, Duration::zero(), kMaxForwardedTimeout),
       request.has_blocking_read_repair,
@@ -105,14 +105,21 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
     co_return encode_outcome(request, co_await writes_.coordinate_write(*map, mutation, options));
   }
   const ReadCommand command = read_read_command(reader);
+  std::optional<ReadView> view;
+  if (!reader.is_at_end()) [[unlikely]] {
+    options.view = &view.emplace();
+    deserialize_from(reader, *view);
+  }
   CO_RETURN_IF_ERROR(local_replica_.validate_command(reader, command));
   CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(command.key, request));
-  if (!directory_.is_local_node_replica(*map, command.key.token)) {
-    const Result<ReadResult> result = co_await forwarder_.forward_read(*map, command, options);
-    if (!result) co_return std::unexpected(result.error());
-    co_return encode_outcome(request, result);
-  }
-  co_return encode_outcome(request, co_await reads_.coordinate_read(*map, command, options));
+  const bool is_replica = directory_.is_local_node_replica(*map, command.key.token);
+  const Result<ReadResult> result =
+      co_await (is_replica ? reads_.coordinate_read(*map, command, options)
+                           : forwarder_.forward_read(*map, command, options));
+  if (!result && !is_replica) co_return std::unexpected(result.error());
+  Result<ByteBuffer> response = encode_outcome(request, result);
+  if (result && view) serialize_into(*response, *view);
+  co_return response;
 }
 
 Task<> ForwardingHandler::serve_request(rpc::Responder responder, ByteBuffer payload,

@@ -43,6 +43,7 @@ struct ReplicationMetrics {
   Counter& classic_reads = register_protocol("classic");
   Counter& local_tracked_reads = register_protocol("tracked_local");
   Counter& remote_tracked_reads = register_protocol("tracked_remote");
+  Counter& view_reads = register_protocol("view");
 
   Counter& unavailable_requests = register_failure("unavailable");
   Counter& timed_out_requests = register_failure("timeout");
@@ -69,6 +70,14 @@ struct ReplicationMetrics {
                        "Read rounds repeated with wider limits because no live row remained.");
   Counter& read_repairs = register_counter("widecore_coordinator_read_repairs_total",
                                            "Reads that wrote missing data back to replicas.");
+  Counter& read_repair_bytes = register_counter("widecore_coordinator_read_repair_bytes_total",
+                                                "Size of the mutations that read repairs wrote.");
+  Counter& read_repair_copies =
+      register_counter("widecore_coordinator_read_repair_copies_total",
+                       "Read repairs of partitions that are too large for one mutation.");
+  Counter& shared_read_repairs =
+      register_counter("widecore_coordinator_shared_read_repairs_total",
+                       "Reads that waited for another read's repair of their partition.");
   Counter& unacknowledged_writes =
       register_counter("widecore_coordinator_unacknowledged_replica_writes_total",
                        "Writes to a replica that ended without its acknowledgement.");

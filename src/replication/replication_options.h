@@ -29,6 +29,7 @@ struct ReplicationOptions {
   uint64_t max_replay_bytes_per_second = 0;
 };
 
+struct ReadView;
 struct RequestTrace;
 
 struct RequestOptions {
@@ -51,6 +52,8 @@ struct RequestOptions {
   // are set. `consistency` applies instead during a topology change, and on a coordinator of an
   // earlier release, so it must be at least as strict.
   uint64_t required_replica_mask = 0;
+  // For a read of one partition: if not null, the result is from this view.
+  ReadView* view = nullptr;
 };
 
 }  // namespace widecore::replication

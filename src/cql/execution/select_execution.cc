@@ -35,7 +35,7 @@ Result<uint32_t> evaluate_limit(const std::optional<Term>& term, EvaluationConte
 }
 
 // Returns the byte limit with which one read covers `slice` in any partition of up to
-// kDefaultByteLimit, and so shows its batches as a whole. The result can exceed the partition,
+// kDefaultByteLimit, which then needs no view. The result can exceed the partition,
 // because two markers cut a deleted range around each group and each range of the slice.
 uint32_t get_isolation_byte_limit(const Slice& slice) {
   constexpr size_t kMaxMarkerBytesBesidesPosition = 32;
@@ -45,6 +45,16 @@ uint32_t get_isolation_byte_limit(const Slice& slice) {
     limit += 2 * kMaxMarkerBytesBesidesPosition;
   }
   return limit + slice.ranges.size();
+}
+
+// Each result repeats the static cells, and up to kDefaultByteLimit they count against its limit.
+uint32_t get_continuation_byte_limit(const ReadResult& previous_result) {
+  const Bytes static_cells = parse_partition(previous_result.partition).header.static_cells;
+  return kContinuationByteLimit + std::min<size_t>(static_cells.size(), kDefaultByteLimit);
+}
+
+bool is_cut_short(const Slice& slice, const ReadResult& result) {
+  return result.has_more && result.live_row_count < slice.row_limit;
 }
 
 // Such a partition counts towards the row limit of a scan, even if the query omits it.
@@ -182,18 +192,29 @@ Task<Result<ReadResult>> SelectExecution::read_partition(const ReadCommand& read
   if (legacy_keys_.contains(read_command.key.bytes)) [[unlikely]] {
     return read_with_legacy_key(read_command, options);
   }
+  if (is_view_active()) [[unlikely]]
+    return read_from_replicas(read_command, options);
   return services_.coordinator.read(*replica_map, read_command, options);
+}
+
+Task<Result<ReadResult>> SelectExecution::read_from_replicas(
+    const ReadCommand& read_command, replication::RequestOptions read_options) {
+  Result<ReadResult> result =
+      co_await services_.coordinator.read(*replica_map, read_command, read_options);
+  if (!result || read_options.view == nullptr || !read_options.view->is_lost) co_return result;
+  co_return make_error(ErrorCode::conflict, "the view of the partition is lost");
 }
 
 Task<Result<ReadResult>> SelectExecution::read_with_legacy_key(
     const ReadCommand& read_command, replication::RequestOptions read_options) {
   ReadCommand legacy_command = read_command;
   legacy_command.key = make_command(legacy_keys_.at(read_command.key.bytes), {}).key;
-  replication::Coordinator& coordinator = services_.coordinator;
+  replication::RequestOptions legacy_options = read_options;
+  if (is_view_active()) legacy_options.view = &views_->legacy;
   CO_ASSIGN_OR_RETURN(const ReadResult legacy,
-                      co_await coordinator.read(*replica_map, legacy_command, read_options));
+                      co_await read_from_replicas(legacy_command, legacy_options));
   CO_ASSIGN_OR_RETURN(const ReadResult current,
-                      co_await coordinator.read(*replica_map, read_command, read_options));
+                      co_await read_from_replicas(read_command, read_options));
   co_return replication::reconcile_results(read_command, read_command.slice,
                                            std::array{&legacy, &current});
 }
@@ -242,8 +263,7 @@ Task<Result<>> SelectExecution::read_page() {
   }
   if (may_have_legacy_bounds()) CO_RETURN_IF_ERROR(co_await resolve_legacy_bounds());
   begin_page();
-  CO_RETURN_IF_ERROR(co_await read_all_partitions());
-  co_return finish_page();
+  co_return co_await finish_or_restart_page(co_await read_all_partitions());
 }
 
 void SelectExecution::prepare_single_read() {
@@ -252,7 +272,8 @@ void SelectExecution::prepare_single_read() {
 }
 
 void SelectExecution::handle_result(ReadResult& result) {
-  if (is_cut_by_residual_rows(plan_.layout, command.slice, result, command.now)) [[unlikely]] {
+  if (is_cut_short(command.slice, result) ||
+      is_cut_by_residual_rows(plan_.layout, command.slice, result, command.now)) [[unlikely]] {
     return continue_read(make_ready_task(std::move(result)));
   }
   begin_single_partition();
@@ -277,7 +298,9 @@ Task<Result<>> SelectExecution::await_single_partition(Task<Result<ReadResult>> 
     const Result<ReadResult> result = co_await first_read;
     if (!result) co_return std::unexpected(result.error());
     begin_single_partition();
-    CO_RETURN_IF_ERROR(co_await consume_result(*result));
+    if (Result<> status = co_await consume_result(*result); !status) [[unlikely]] {
+      co_return co_await finish_or_restart_page(std::move(status));
+    }
   }
   if (page_->needs_partition_rows()) co_return co_await finish_single_partition();
   co_return finish_page();
@@ -296,12 +319,11 @@ Task<Result<>> SelectExecution::resume_single_partition(ReadResult result) {
 }
 
 Task<Result<>> SelectExecution::finish_single_partition() {
-  CO_RETURN_IF_ERROR(co_await continue_partition());
-  co_return finish_page();
+  co_return co_await finish_or_restart_page(co_await continue_partition(kContinuationByteLimit));
 }
 
 void SelectExecution::begin_page() {
-  if (listener_ != nullptr) response_.body = listener_->acquire_body_buffer();
+  if (listener_ != nullptr && page_ == nullptr) response_.body = listener_->acquire_body_buffer();
   page_ = std::make_unique<PageBuilder>(plan_, filter_, context_, page_options_,
                                         get_statement_time(context_), response_.body);
 }
@@ -310,6 +332,14 @@ Result<> SelectExecution::finish_page() {
   const uint32_t dead_row_count = response_.trace.dead_row_count = page_->get_dead_row_count();
   if (dead_row_count != 0) services_.dead_rows.increment(dead_row_count);
   return page_->finish_page(has_more_partitions_);
+}
+
+Task<Result<>> SelectExecution::finish_or_restart_page(Result<> status) {
+  while (!status && status.error().code == ErrorCode::conflict) {
+    begin_page();
+    status = co_await read_all_partitions();
+  }
+  co_return status ? finish_page() : status;
 }
 
 void SelectExecution::end_page_if_slow() {
@@ -357,12 +387,14 @@ Task<Result<>> SelectExecution::resume_result(const ReadResult& result) {
   co_return Result<>();
 }
 
-// Continuing after residual rows would combine two states of the partition, and could show a part
-// of a batch. So the read is repeated from its start, until the query's own count reaches the
-// limit.
+// Continuing after residual rows would need a view, and a read for each group. So the read is
+// repeated from its start, until the query's own count reaches the limit.
 Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
   record_read_size(result);
   if (!is_cut_by_residual_rows(plan_.layout, command.slice, result, command.now)) [[likely]] {
+    if (needs_view(command, result)) [[unlikely]] {
+      co_return co_await read_through_view(command, /*is_widened=*/false);
+    }
     CO_RETURN_IF_ERROR(page_->consume_result(result));
     co_return co_await resume_result(result);
   }
@@ -381,25 +413,66 @@ Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
       break;
     }
   }
-  CO_RETURN_IF_ERROR(page_->consume_result(*longest, /*is_widened=*/longest != &result));
+  const bool is_widened = longest != &result;
+  if (is_widened ? needs_view(widened, latest) : can_open_view()) {
+    co_return co_await read_through_view(is_widened ? widened : command, is_widened);
+  }
+  CO_RETURN_IF_ERROR(page_->consume_result(*longest, is_widened));
   co_return co_await resume_result(*longest);
 }
 
-Task<Result<>> SelectExecution::continue_partition(bool is_page_start) {
+bool SelectExecution::can_open_view() const {
+  return !is_view_active() && !is_system_table() && services_.coordinator.supports_read_views();
+}
+
+bool SelectExecution::needs_view(const ReadCommand& read_command, const ReadResult& result) const {
+  return (is_cut_short(read_command.slice, result) ||
+          (views_ != nullptr && views_->required_keys.contains(read_command.key.bytes))) &&
+         can_open_view();
+}
+
+Task<Result<>> SelectExecution::read_through_view(ReadCommand first_command, bool is_widened) {
+  if (views_ == nullptr) views_ = std::make_unique<Views>();
+  // The step of a scan cuts small partitions too, which must not displace cached ones.
+  first_command.bypass_cache |= is_scan();
+  const auto read_rows = [&]() -> Task<Result<>> {
+    uint32_t byte_limit = 0;
+    {
+      CO_ASSIGN_OR_RETURN(const ReadResult result,
+                          co_await read_partition(first_command, response_.trace));
+      record_read_size(result);
+      byte_limit = get_continuation_byte_limit(result);
+      CO_RETURN_IF_ERROR(page_->consume_result(result, is_widened));
+      CO_RETURN_IF_ERROR(co_await resume_result(result));
+    }
+    co_return co_await continue_partition(byte_limit);
+  };
+  options.view = &views_->current;
+  Result<> status = co_await read_rows();
+  options.view = nullptr;
+  services_.coordinator.close_view(first_command.key.token, views_->current);
+  if (views_->legacy.is_open()) {
+    services_.coordinator.close_view(compute_token(legacy_keys_.at(first_command.key.bytes)),
+                                     views_->legacy);
+  }
+  co_return status;
+}
+
+Task<Result<>> SelectExecution::continue_partition(std::optional<uint32_t> byte_limit) {
   ByteBuffer unread_ranges;
-  uint32_t byte_limit = kContinuationByteLimit;
   while (page_->needs_partition_rows()) {
+    if (byte_limit && can_open_view()) {
+      if (views_ == nullptr) views_ = std::make_unique<Views>();
+      views_->required_keys.emplace(command.key.bytes);
+      co_return make_error(ErrorCode::conflict, "the partition needs a view");
+    }
     unread_ranges.clear();
     intersect_ranges(ranges_, get_unread_range(page_->get_slice({}), page_->get_boundary()),
                      unread_ranges);
     command = make_command(command.key.bytes, page_->get_slice(unread_ranges));
-    if (!std::exchange(is_page_start, false)) command.byte_limit = byte_limit;
+    if (byte_limit) command.byte_limit = *byte_limit;
     CO_ASSIGN_OR_RETURN(const ReadResult result, co_await read_partition(command, response_.trace));
-    // Each result repeats the static cells, and up to kDefaultByteLimit they count against its
-    // limit.
-    byte_limit = kContinuationByteLimit +
-                 std::min<size_t>(parse_partition(result.partition).header.static_cells.size(),
-                                  kDefaultByteLimit);
+    byte_limit = get_continuation_byte_limit(result);
     CO_RETURN_IF_ERROR(co_await consume_result(result));
     end_page_if_slow();
     if (!try_reserve_result_memory()) [[unlikely]]
@@ -414,7 +487,8 @@ Task<Result<>> SelectExecution::consume_partition(Bytes key, const ReadResult& r
   page_->begin_partition(key);
   command = make_command(key, page_->get_slice(ranges_));
   CO_RETURN_IF_ERROR(co_await consume_result(result));
-  if (page_->needs_partition_rows()) CO_RETURN_IF_ERROR(co_await continue_partition());
+  if (page_->needs_partition_rows())
+    CO_RETURN_IF_ERROR(co_await continue_partition(kContinuationByteLimit));
   end_page_if_slow();
   if (!try_reserve_result_memory()) [[unlikely]]
     CO_RETURN_IF_ERROR(co_await wait_for_memory());
@@ -468,9 +542,8 @@ Task<Result<>> SelectExecution::read_listed_partitions() {
     for (Result<ReadResult>& result : results) {
       if (page_->is_page_complete()) break;
       if (!result) co_return std::unexpected(std::move(result.error()));
-      // A partition within the default limit must come from one read, to show batches as a whole.
-      if (byte_limit < isolation_limit && result->has_more &&
-          result->live_row_count < commands[0].slice.row_limit) {
+      // A partition within the default limit comes from one read, and needs no view.
+      if (byte_limit < isolation_limit && is_cut_short(commands[0].slice, *result)) {
         max_read_count = min_read_count;
         break;
       }
@@ -528,7 +601,7 @@ Task<Result<>> SelectExecution::scan_token_range() {
         scanned_key_.assign(partition.key);
         const Slice slice = page_->get_slice(ranges_);
         // Continuing a partition that the scan's totals have cut could show a part of a batch.
-        if (partition.result.has_more && partition.result.live_row_count < slice.row_limit) {
+        if (is_cut_short(slice, partition.result) && !can_open_view()) {
           command = make_command(scanned_key_, slice);
           command.bypass_cache = true;
           CO_ASSIGN_OR_RETURN(partition.result, co_await read_partition(command, response_.trace));
@@ -547,7 +620,7 @@ Task<Result<>> SelectExecution::read_all_partitions() {
   if (paging_state_) {
     command.key.bytes = paging_state_->partition_key;
     page_->resume_partition(*paging_state_);
-    CO_RETURN_IF_ERROR(co_await continue_partition(/*is_page_start=*/true));
+    CO_RETURN_IF_ERROR(co_await continue_partition(/*byte_limit=*/std::nullopt));
   }
   if (!is_scan()) co_return co_await read_listed_partitions();
   // Drivers wait for system tables when they connect, so those are not background work.

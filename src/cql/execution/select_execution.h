@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "cql/execution/bound_values.h"
 #include "cql/execution/concurrent_read_limiter.h"
@@ -11,6 +12,7 @@
 #include "cql/request_listener.h"
 #include "protocol/request.h"
 #include "replication/batched_read.h"
+#include "replication/messages/read_view.h"
 #include "runtime/synchronization.h"
 
 namespace widecore::cql {
@@ -32,6 +34,14 @@ class SelectExecution final : private replication::BatchedRead {
   std::optional<Task<Result<>>> start_page(RequestListener& listener);
 
  private:
+  // All rows that a page has of one partition come from one read, or else from one ReadView.
+  struct Views {
+    replication::ReadView current;
+    replication::ReadView legacy;
+    // The partitions that needed a second read after their first result had been consumed.
+    std::set<std::string, std::less<>> required_keys;
+  };
+
   bool is_scan() const { return plan_.restrictions.partition_key.empty(); }
   bool is_system_table() const { return replica_map == nullptr; }
   // Whether the page starts with the only selected partition.
@@ -48,6 +58,9 @@ class SelectExecution final : private replication::BatchedRead {
                                           replication::RequestTrace& trace);
   Task<Result<ReadResult>> read_with_legacy_key(const ReadCommand& read_command,
                                                 replication::RequestOptions read_options);
+  // Errors: conflict, if `read_options.view` is lost.
+  Task<Result<ReadResult>> read_from_replicas(const ReadCommand& read_command,
+                                              replication::RequestOptions read_options);
   // If so, `token_range_` is valid only after resolve_legacy_bounds().
   bool may_have_legacy_bounds() const;
   Task<Result<>> resolve_legacy_bounds();
@@ -64,14 +77,23 @@ class SelectExecution final : private replication::BatchedRead {
 
   void begin_page();
   Result<> finish_page();
+  // `status` is that of the page's reads. After `conflict`, it reads the page again.
+  Task<Result<>> finish_or_restart_page(Result<> status);
   Task<Result<>> read_all_partitions();
   void record_read_size(const ReadResult& result);
   // Adds `result`, which answers `command`, to the page.
   Task<Result<>> consume_result(const ReadResult& result);
+  bool is_view_active() const { return options.view != nullptr; }
+  bool can_open_view() const;
+  // Whether the page probably needs more of the partition than `result`.
+  bool needs_view(const ReadCommand& read_command, const ReadResult& result) const;
+  // Consumes all that the page needs of the current partition, starting with `first_command`.
+  Task<Result<>> read_through_view(ReadCommand first_command, bool is_widened);
   // Consumes the rows of `result` that the page has suspended, and yields between them.
   Task<Result<>> resume_result(const ReadResult& result);
-  // With `is_page_start`, the first read covers the rest of a small partition, to isolate batches.
-  Task<Result<>> continue_partition(bool is_page_start = false);
+  // `byte_limit` is that of the next read. The first read of a page has none, because it covers the
+  // rest of a small partition and needs no view.
+  Task<Result<>> continue_partition(std::optional<uint32_t> byte_limit);
   Task<Result<>> consume_partition(Bytes key, const ReadResult& result);
   // Returns the results of the first commands: at least one, and as many as `reservation` retains.
   Task<std::vector<Result<ReadResult>>> read_concurrently(
@@ -108,6 +130,7 @@ class SelectExecution final : private replication::BatchedRead {
   std::optional<PagingState> paging_state_;
   std::unique_ptr<SystemTableReader> system_table_;
   ByteBuffer scanned_key_;  // That of a scan's current partition, which outlasts its result.
+  std::unique_ptr<Views> views_;
   // It exists only once there are rows, which keeps a waiting read small.
   std::unique_ptr<PageBuilder> page_;
 };

@@ -17,7 +17,7 @@ struct ForwardedRequest {
   bool is_write = false;
   WallSeconds creation_time = 0;
   uint64_t placement_version = 0;  // Of the sender's ReplicaMap.
-  Bytes operation;                 // An encoded Mutation or ReadCommand.
+  Bytes operation;                 // A Mutation, or a ReadCommand and optionally a ReadView.
   // Protocol version 1 has neither these members nor the error stale_metadata.
   std::optional<uint64_t> schema_epoch;
   bool is_replay = false;
@@ -26,9 +26,9 @@ struct ForwardedRequest {
                   placement_version, operation, schema_epoch, is_replay, required_replica_mask)
 };
 
-// The first byte of a response. A read result or an error follows. These errors are final, whereas
-// an RPC error makes the sender try another replica.
-// Only after `refusal` is a write known not to be applied, whatever the error code.
+// The first byte of a response. An error follows, or a read result and the request's view. These
+// errors are final, whereas an RPC error makes the sender try another replica. Only after `refusal`
+// is a write known not to be applied, whatever the error code.
 enum class ForwardedOutcome : char { success, failure, refusal };
 
 }  // namespace widecore::replication

@@ -5,8 +5,10 @@
 #include "base/checksum.h"
 #include "model/placement.h"
 #include "model/read_command.h"
+#include "replication/messages/read_view.h"
 #include "replication/messages/sender_versions.h"
 #include "rpc/verb.h"
+#include "runtime/clock.h"
 
 // The requests that a coordinator sends to replicas. docs/internode-protocol.md lists the payloads.
 namespace widecore::replication {
@@ -44,18 +46,38 @@ enum class ReadMode : uint8_t {
 // Shorter than any serialized ReadResult.
 inline constexpr Bytes kNothingPendingResponse = "=";
 
+// Even a read with a later deadline retains a snapshot only this long without using it.
+inline constexpr Duration kMaxSnapshotTimeout = 30s;
+
+// Names the replica's snapshot from which a read of a ReadView is served.
+struct SnapshotReference {
+  SnapshotId id = 0;        // 0 for a read of the current state.
+  uint32_t timeout_ms = 0;  // The snapshot expires this long after the request.
+  bool is_new = false;      // The request opens it.
+  WIDECORE_FIELDS(id, timeout_ms, is_new)
+};
+
+struct CloseSnapshot {
+  static constexpr rpc::Verb kVerb{160, rpc::Lane::foreground, SchedulingClass::read};
+  SnapshotId id = 0;
+  WIDECORE_FIELDS(id)
+};
+
 struct ReadRequest {
   ReadCommand command;
   std::optional<uint64_t> expected_digest;
   ReadMode mode = ReadMode::classic;
   NodeId coordinator = 0;
   SenderVersions versions;
+  SnapshotReference snapshot;  // Requires Feature::partition_views.
 };
 
 inline void append_read_request(ByteBuffer& output, const ReadRequest& request) {
   append_read_command(output, request.command);
   serialize_into(output, std::tie(request.expected_digest, request.mode, request.coordinator));
   append_sender_versions(output, request.versions);
+  if (request.snapshot.id != 0) [[unlikely]]
+    serialize_into(output, request.snapshot);
 }
 
 // The result points into the reader's input. The caller checks reader.has_failed().
@@ -64,6 +86,8 @@ inline ReadRequest read_read_request(ByteReader& reader) {
   auto fields = std::tie(request.expected_digest, request.mode, request.coordinator);
   deserialize_from(reader, fields);
   request.versions = read_sender_versions(reader);
+  if (!reader.is_at_end()) [[unlikely]]
+    deserialize_from(reader, request.snapshot);
   return request;
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "model/features.h"
 #include "replication/read/read_repair.h"
 
 namespace widecore::replication {
@@ -23,53 +24,66 @@ class MismatchResolver {
   using ReplicaResults = std::vector<std::optional<ReadResult>>;
   // What each of those results lacks, as an encoded partition, or no bytes.
   using Differences = std::vector<ByteBuffer>;
-  // The results of one round, which read `slice`, and their merge under the command's own limits.
+  // The results of one round, and their merge under the command's own limits.
   struct Attempt {
-    Slice slice;
     ReplicaResults results;
     ReadResult reconciled;
+    bool is_whole_partition = false;  // `reconciled` can be written as it is.
   };
+  // What the consistency level's number of replicas must store before a result is returned.
+  struct Requirement {
+    ByteBuffer partition;
+    const ReplicaResults& results;
+    Differences differences;
 
+    bool is_met() const { return std::ranges::all_of(differences, &ByteBuffer::empty); }
+  };
+  using RepairPointer = std::shared_ptr<ReadRepairQueue::Repair>;
+
+  bool is_enabled(Feature feature) const;
   // Reconciles `results`, and reads again with wider limits until the result reaches a limit of the
   // command, or a replica's result reaches the byte limit.
   Task<Result<Attempt>> complete_short_read(ReplicaResults results);
   ReplicaResults copy_results(const PartitionRound& round) const;
-  Task<Result<ReplicaResults>> read_replicas(ReadRequest request, RequestKind kind);
-  // It owns its arguments, because it outlives the read.
-  static Task<> repair_in_background(ReadRepairer& repairer, ReplicaPlan plan,
-                                     ByteBuffer encoded_command, RequestOptions options,
-                                     ReadStart start, Attempt attempt, Semaphore::Permit permit);
-  // `results` answer `slice`. It may replace `reconciled` with a newer result.
-  Task<Result<>> repair_result(ReadResult& reconciled, const ReplicaResults& results, Slice slice);
-  // Reads `slice` again, after a sync. Returns whether the level's number of replicas have
-  // `required`.
-  Task<Result<bool>> check_result_is_stored(Slice slice, Bytes required,
-                                            const ReplicaResults& results,
-                                            const Differences& differences);
-  // The same without the replica that lacks the most. Returns false if too few others answer.
-  Task<bool> check_other_replicas(Slice slice, Bytes required, const ReplicaResults& results,
-                                  const Differences& differences);
-  // Returns the plan in which one more replica does not count, if it is still available.
-  std::optional<ReplicaPlan> exclude_replica(size_t excluded_index) const;
+  // Reads the read's view if it has one, and otherwise the current state.
+  Task<Result<ReplicaResults>> repeat_read(const ReadCommand& command);
+  // Reads the current state. `plan` has the replicas of `plan_`.
+  Task<Result<ReplicaResults>> read_replicas(const ReplicaPlan& plan, ReadRequest request,
+                                             RequestKind kind);
   // Returns a result on which the level's number of replicas agree. It tries up to
   // `remaining_read_count` sets of replicas, which omit some of those from `first_index` on.
   Task<std::optional<ReadResult>> read_agreeing_replicas(size_t first_index,
                                                          int& remaining_read_count);
+  // Replaces the result of `attempt`, or returns `refusal`.
+  Task<Result<>> handle_refused_repair(Attempt& attempt, Error refusal);
+
+  // Omits what may be purged.
+  Task<Requirement> make_requirement(Bytes partition, const ReplicaResults& results) const;
+  // Reads the required rows again, after a sync. Returns whether a quorum of `plan` has them.
+  Task<Result<bool>> check_result_is_stored(const ReplicaPlan& plan,
+                                            const Requirement& requirement);
+  // The same without the replica that lacks the most. Returns false if too few others answer.
+  Task<bool> check_other_replicas(const Requirement& requirement);
+
+  // It owns its arguments, because it outlives the read.
+  static Task<> repair_in_background(ReadRepairer& repairer, ReplicaPlan plan,
+                                     ByteBuffer encoded_command, RequestOptions options,
+                                     ReadStart start, Attempt attempt, Semaphore::Permit permit);
+  // Completes when a quorum stores the result. Without a view, it may substitute a newer result.
+  // Errors: those of a read. conflict: a replica of `attempt` has left, so the read must be
+  // repeated.
+  Task<Result<>> repair_result(Attempt& attempt);
+  // Requires that no repair of the partition exists. Returns null if it has repaired the result,
+  // and otherwise the copy that it has started.
+  Task<Result<RepairPointer>> start_repair(Attempt& attempt, const Requirement& requirement);
+  // Returns true as soon as a quorum meets `requirement`, and false when `repair` has ended.
+  Task<Result<bool>> wait_for_repair(ReadRepairQueue::Repair& repair,
+                                     const Requirement& requirement);
   // Returns false if the partition is too large.
   Task<Result<bool>> repair_whole_partition(ReadResult& reconciled);
-  // Replaces `results`, of which some have reached the byte limit of `command`, with complete
-  // versions. Returns an empty permit if one exceeds kMaxAtomicVersionBytes, or their merge exceeds
-  // that byte limit. The permit covers their memory.
-  Task<Result<Semaphore::Permit>> read_large_versions(const ReadCommand& command,
-                                                      ReplicaResults& results);
   // Gives the replicas the merge of those `results` that are whole partitions, and returns it.
   Task<Result<ByteBuffer>> repair_complete_versions(const ReplicaResults& results);
-  // Without what may be purged.
-  ByteBuffer get_required_data(Bytes partition) const;
-  static Task<Differences> compute_differences(Bytes required, const ReplicaResults& results);
-  Task<Result<>> repair_replicas(Bytes required, const ReplicaResults& results,
-                                 const Differences& differences);
-  Task<Result<>> write_repair_in_parts(const ReplicaPlan& plan, Bytes partition);
+  Task<Result<>> repair_replicas(const Requirement& requirement);
   Task<Result<>> write_repair(const ReplicaPlan& plan, std::span<const Bytes> parts);
 
   ReadRepairer& repairer_;

@@ -20,13 +20,29 @@ void PartitionRound::add_cached_answer() {
   if (!round_.is_complete()) request_.expected_digest = compute_digest(local_result_);
 }
 
+void PartitionRound::use_snapshots(SnapshotIds& ids, bool are_new, MonotonicTime deadline) {
+  snapshot_ids_ = &ids;
+  const Duration timeout =
+      std::clamp(deadline - get_cached_time(), Duration::zero(), kMaxSnapshotTimeout);
+  request_.snapshot = {.timeout_ms = static_cast<uint32_t>(timeout / 1ms + 1), .is_new = are_new};
+}
+
+// A repeated request gets another id, so that a late original cannot replace its snapshot.
+SnapshotId PartitionRound::assign_snapshot_id(NodeId node) {
+  SnapshotId& id = (*snapshot_ids_)[node];
+  if (request_.snapshot.is_new) id = get_random()() | 1;
+  return id;
+}
+
 void PartitionRound::append_request(ByteBuffer& output, const PlannedReplica& receiver) {
   ReadRequest request = request_;
   if (rule_ != nullptr && rule_->is_delivered(view_, receiver.node)) request.mode = ReadMode::check;
+  if (snapshot_ids_ != nullptr) request.snapshot.id = assign_snapshot_id(receiver.node);
   append_read_request(output, request);
 }
 
 void PartitionRound::call_local_replica(ReadRound::LocalCall call) {
+  if (snapshot_ids_ != nullptr) request_.snapshot.id = assign_snapshot_id(plan_.replicas[0].node);
   call.start_task(local_replica_.read_partition(request_), local_result_);
 }
 

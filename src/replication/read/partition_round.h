@@ -24,6 +24,9 @@ class PartitionRound final : private ReadRound::Request {
     rule_ = &rule;
     view_ = view;
   }
+  // Reads the replicas' snapshots `ids`, which then last until `deadline`. With `are_new`, each
+  // replica that is asked opens one, and `ids` receives them.
+  void use_snapshots(SnapshotIds& ids, bool are_new, MonotonicTime deadline);
 
   // Awaitable: see ReadRound.
   ReadRound& run_round() { return round_; }
@@ -42,6 +45,7 @@ class PartitionRound final : private ReadRound::Request {
  private:
   void append_request(ByteBuffer& output, const PlannedReplica& receiver) override;
   void call_local_replica(ReadRound::LocalCall call) override;
+  SnapshotId assign_snapshot_id(NodeId node);
 
   LocalReplica& local_replica_;
   const ReplicaPlan& plan_;
@@ -49,6 +53,7 @@ class PartitionRound final : private ReadRound::Request {
   ReadResult& local_result_;
   const TrackedReadRule* rule_ = nullptr;
   TrackedReadRule::View view_;
+  SnapshotIds* snapshot_ids_ = nullptr;
   ReadRound round_;
   std::vector<ReadResult> remote_results_;
   absl::InlinedVector<ReadResult*, 3> results_;

@@ -40,8 +40,9 @@ class ReadCoalescer {
   // Combines the two.
   Task<Result<ReadResult>> admit_read(Reader& reader, const ReplicaMap& replica_map,
                                       const ReadCommand& command, RequestOptions options) {
-    return count_read(command.key) ? read_coalesced(reader, replica_map, command, options)
-                                   : reader.execute_read(replica_map, command, options);
+    return count_read(command.key) && options.view == nullptr
+               ? read_coalesced(reader, replica_map, command, options)
+               : reader.execute_read(replica_map, command, options);
   }
 
  private:

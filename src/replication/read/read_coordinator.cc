@@ -56,6 +56,9 @@ std::optional<Task<Result<ReadResult>>> ReadCoordinator::start_read(BatchedRead&
 Task<Result<ReadResult>> ReadCoordinator::execute_read(const ReplicaMap& replica_map,
                                                        const ReadCommand& command,
                                                        RequestOptions options) {
+  if (options.view != nullptr) [[unlikely]] {
+    return view_reader_.execute_read(replica_map, command, options);
+  }
   if (is_being_handed_over(replica_map, command.key.token)) [[unlikely]] {
     return read_during_handover(replica_map, command, options);
   }

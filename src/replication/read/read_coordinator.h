@@ -3,6 +3,7 @@
 #include "replication/read/read_batcher.h"
 #include "replication/read/read_coalescer.h"
 #include "replication/read/single_reader.h"
+#include "replication/read/view_reader.h"
 #include "replication/request/forwarder.h"
 
 namespace widecore::replication {
@@ -11,12 +12,14 @@ namespace widecore::replication {
 class ReadCoordinator final : private ReadCoalescer::Reader {
  public:
   ReadCoordinator(cluster::ClusterService& cluster, ReadPlanner& planner, ReadCoalescer& coalescer,
-                  ReadBatcher& batcher, SingleReader& single_reader, Forwarder& forwarder)
+                  ReadBatcher& batcher, SingleReader& single_reader, ViewReader& view_reader,
+                  Forwarder& forwarder)
       : cluster_(cluster),
         planner_(planner),
         coalescer_(coalescer),
         batcher_(batcher),
         single_reader_(single_reader),
+        view_reader_(view_reader),
         forwarder_(forwarder) {}
 
   // The contract is that of Coordinator::read().
@@ -42,6 +45,7 @@ class ReadCoordinator final : private ReadCoalescer::Reader {
   ReadCoalescer& coalescer_;
   ReadBatcher& batcher_;
   SingleReader& single_reader_;
+  ViewReader& view_reader_;
   Forwarder& forwarder_;
 };
 

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <deque>
-
-#include "replication/messages/repair_mutation.h"
 #include "replication/read/partition_round.h"
 #include "replication/read/read_planner.h"
 #include "replication/read/read_repair_budget.h"
+#include "replication/read/read_repair_queue.h"
 #include "replication/write/write_round.h"
 
 namespace widecore::replication {
@@ -20,13 +18,13 @@ class ReadRepairer {
     uint64_t fence_count = 0;
   };
 
-  ReadRepairer(cluster::ClusterService& cluster, const storage::Store& store,
-               ReplicaDirectory& directory, LocalReplica& local_replica,
+  ReadRepairer(cluster::ClusterService& cluster, ReplicaDirectory& directory,
+               DeliveryTracker& deliveries, LocalReplica& local_replica,
                ReadRoundFactory& read_rounds, WriteRoundFactory& write_rounds,
                ReplicationMetrics& metrics)
       : cluster_(cluster),
-        store_(store),
         directory_(directory),
+        deliveries_(deliveries),
         local_replica_(local_replica),
         read_rounds_(read_rounds),
         write_rounds_(write_rounds),
@@ -43,24 +41,15 @@ class ReadRepairer {
   friend class MismatchResolver;
 
   cluster::ClusterService& cluster_;
-  const storage::Store& store_;
   ReplicaDirectory& directory_;
+  DeliveryTracker& deliveries_;
   LocalReplica& local_replica_;
   ReadRoundFactory& read_rounds_;
   WriteRoundFactory& write_rounds_;
   ReplicationMetrics& metrics_;
   Semaphore background_repair_slots_{64};
   ReadRepairBudget budget_;
-  // Bounds the sum of the byte limits of the reads above kMaxAtomicRepairBytes.
-  Semaphore large_read_bytes_{kMaxAtomicVersionBytes};
-  // The partitions with a version above kMaxAtomicVersionBytes, oldest first. Until `retry_time`,
-  // reads that page through their outdated data do not repeat the large reads.
-  struct OversizedPartition {
-    TableId table_id = 0;
-    Token token = 0;
-    MonotonicTime retry_time;
-  };
-  std::deque<OversizedPartition> oversized_partitions_;
+  ReadRepairQueue queue_;
 };
 
 }  // namespace widecore::replication

@@ -132,6 +132,24 @@ bool widen_slice(Slice& slice, std::span<const ReadResult* const> versions) {
   return true;
 }
 
+ByteBuffer make_exact_ranges(Bytes partition) {
+  ByteBuffer ranges;
+  std::string end;
+  for (EntryCursor entry(parse_partition(partition).entries); entry.is_valid();) {
+    const Bytes start =
+        entry.is_row() ? get_row_prefix(entry.get_position()) : entry.get_position();
+    // An entry's range tombstone joins it to the previous entry.
+    do {
+      end = entry.get_position();
+      if (entry.is_row()) end.back() = kAfterSuffix;
+      entry.advance();
+    } while (entry.is_valid() && entry.get_range_tombstone());
+    append_range(ranges, {start, end});
+  }
+  if (ranges.empty()) append_range(ranges, {kMinPosition, kMinPosition});
+  return ranges;
+}
+
 ByteBuffer compute_repair(Bytes reconciled, const ReadResult& version) {
   // `version` may extend beyond `reconciled`, which compute_difference() does not allow.
   ByteBuffer merged;

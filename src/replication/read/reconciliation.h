@@ -22,6 +22,9 @@ ReadResult reconcile_results(const ReadCommand& command, const Slice& requested_
 // if neither restricted any of `versions`.
 bool widen_slice(Slice& slice, std::span<const ReadResult* const> versions);
 
+// Returns the Slice::ranges that select just the rows and the deleted ranges of `partition`.
+ByteBuffer make_exact_ranges(Bytes partition);
+
 // Returns an encoded partition with the parts of `reconciled` that `version` lacks, or no bytes.
 ByteBuffer compute_repair(Bytes reconciled, const ReadResult& version);
 

@@ -41,6 +41,10 @@ LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaD
       score_(score),
       metrics_(metrics) {
   rpc.register_raw_handler(kWriteVerb, std::bind_front(&LocalReplica::handle_write, this));
+  rpc.register_message_handler<CloseSnapshot>(
+      [this](const rpc::Endpoint& /*source*/, CloseSnapshot message) {
+        close_snapshot(message.id);
+      });
 }
 
 Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
@@ -126,7 +130,13 @@ Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request,
   if (gate_.is_behind(request.versions) && !check_key()) [[unlikely]]
     co_await gate_.wait_for_sender(request.versions);
   CO_RETURN_IF_ERROR(check_key());
-  CO_RETURN_IF_ERROR(co_await store_.read_partition(request.command, result));
+  if (request.snapshot.id == 0) [[likely]] {
+    CO_RETURN_IF_ERROR(co_await store_.read_partition(request.command, result));
+  } else {
+    CO_ASSIGN_OR_RETURN(const auto snapshot,
+                        co_await snapshots_.acquire_snapshot(key, request.snapshot));
+    CO_RETURN_IF_ERROR(co_await snapshot->read_slice(request.command, result));
+  }
   CO_RETURN_IF_ERROR(check_key());
   limit_result_size(result, request.command.now);
   co_return result;

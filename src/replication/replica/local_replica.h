@@ -7,6 +7,7 @@
 #include "replication/delivery/delivery_tracker.h"
 #include "replication/messages/messages.h"
 #include "replication/replica/request_gate.h"
+#include "replication/replica/snapshot_registry.h"
 #include "replication/replication_metrics.h"
 #include "replication/routing/local_score.h"
 #include "rpc/rpc_service.h"
@@ -18,7 +19,7 @@ namespace widecore::replication {
 // ReadHandler.
 class LocalReplica final : private storage::WriteListener {
  public:
-  // Registers the handler of replica writes.
+  // Registers the handlers of replica writes and of CloseSnapshot.
   LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
                RequestGate& gate, DeliveryTracker& deliveries, LocalScore& score,
                ReplicationMetrics& metrics);
@@ -58,6 +59,7 @@ class LocalReplica final : private storage::WriteListener {
   // Errors: those of check_readable() and of the store. overloaded: too many are in progress.
   Task<Result<ReadResult>> read_partition(const ReadRequest& request);
   Task<Result<ScanResult>> scan_partitions(const ScanRequest& request);
+  void close_snapshot(SnapshotId id) { snapshots_.close_snapshot(id); }
 
   // The only way into the commit log. Unless the write is this core's own, it becomes pending for
   // its peers. Errors: those of PurgeHooks::admit_mutation() and Store::submit_write().
@@ -124,6 +126,7 @@ class LocalReplica final : private storage::WriteListener {
   // The callers of the writes that await their sync, in log order. The store's queue bounds it.
   std::deque<rpc::Responder> write_responders_;
   MonotonicTime rejoining_until_;
+  SnapshotRegistry snapshots_{store_};
   Semaphore uncached_request_slots_{kMaxUncachedRequestCount};
   Semaphore scan_slots_{kMaxConcurrentScanCount};
 };

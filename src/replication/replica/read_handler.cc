@@ -58,7 +58,7 @@ void ReadHandler::handle_read(const rpc::Responder& responder, Bytes payload) {
       return responder.send_error({ErrorCode::not_ready, "the replica is catching up"});
     }
     metrics_.replica_reads.increment();
-    if (request.mode != ReadMode::after_sync &&
+    if (request.mode != ReadMode::after_sync && request.snapshot.id == 0 &&
         local_replica_.try_read_cached(request.command, cached_result_)) {
       return send_result(responder, request, cached_result_);
     }

@@ -134,10 +134,14 @@ Task<Result<ReadResult>> Forwarder::forward_read(const ReplicaMap& replica_map,
                                                  RequestOptions options) {
   ByteBuffer encoded;
   append_read_command(encoded, command);
+  if (options.view != nullptr) serialize_into(encoded, *options.view);
   CO_ASSIGN_OR_RETURN(
       const ByteBuffer result,
       co_await forward_request(replica_map, command.key, Operation::read, encoded, options));
-  co_return deserialize<ReadResult>(result);
+  if (options.view == nullptr) co_return deserialize<ReadResult>(result);
+  CO_ASSIGN_OR_RETURN(auto response, deserialize<std::pair<ReadResult, ReadView>>(result));
+  *options.view = std::move(response.second);
+  co_return std::move(response.first);
 }
 
 }  // namespace widecore::replication

@@ -5,6 +5,13 @@
 #include "replication/write_limits.h"
 
 namespace widecore::replication {
+namespace {
+
+// For RoundSettings::abandons_silent_replica. It exceeds the round trip between continents.
+constexpr Duration kSilenceTimeout = 400ms;
+constexpr Duration kSilenceCheckInterval = 25ms;
+
+}  // namespace
 
 void ReadRound::Request::call_local_replica(LocalCall /*call*/) {
   WIDECORE_ASSERT(false, "a round asks the local replica, but its request has no local form");
@@ -46,7 +53,7 @@ bool ReadRound::await_ready() {
 }
 
 std::unexpected<Error> ReadRound::report_failure() const {
-  return factory_.metrics_.report_failure(quorum_.describe_failure(/*is_write=*/false));
+  return factory_.metrics_.report_failure(describe_failure());
 }
 
 ReadRound::Attempt* ReadRound::find_best_spare(Quorum::GroupIndex group, MonotonicTime now) {
@@ -187,6 +194,8 @@ void ReadRound::lower_score(const Attempt& attempt) {
 
 void ReadRound::arm_hedge_timer(MonotonicTime now) {
   MonotonicTime wake_time = settings_.deadline;
+  if (settings_.abandons_silent_replica)
+    wake_time = std::min(wake_time, now + kSilenceCheckInterval);
   if (settings_.data_replica_timeout && attempts_[0].state == State::in_flight) {
     wake_time = std::min(wake_time, attempts_[0].start_time + *settings_.data_replica_timeout);
   }
@@ -209,6 +218,7 @@ void ReadRound::handle_timer() {
       now - attempts_[0].start_time >= *settings_.data_replica_timeout) {
     return handle_data_replica_timeout(now);
   }
+  if (settings_.abandons_silent_replica) return abandon_silent_replicas(now);
   for (Quorum::GroupIndex group = 0; group < quorum_.get_group_count() && !is_finished_; ++group) {
     Attempt* spare = quorum_.get_missing_count(group) > 0 ? find_best_spare(group, now) : nullptr;
     if (spare == nullptr) continue;
@@ -230,6 +240,18 @@ void ReadRound::handle_data_replica_timeout(MonotonicTime now) {
     return timer_.arm_at(std::min(settings_.deadline, now + elapsed));
   }
   if (try_spend_hedge(now)) finish_round(now);
+}
+
+void ReadRound::abandon_silent_replicas(MonotonicTime now) {
+  for (Attempt& attempt : attempts_) {
+    if (attempt.state == State::in_flight && attempt.peer != nullptr &&
+        attempt.peer->is_silent_for(kSilenceTimeout)) {
+      attempt.cancel_call();
+      record_failure(attempt, {ErrorCode::connection_failed, "the replica answers no ping"});
+    }
+  }
+  ping_awaited_replicas();
+  start_required_attempts(now);
 }
 
 bool ReadRound::try_spend_hedge(MonotonicTime now) {

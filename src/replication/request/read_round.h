@@ -21,6 +21,8 @@ struct RoundSettings {
   std::optional<Duration> data_replica_timeout;
   // If set, the requests do not wait to share a send with others.
   bool is_expedited = false;
+  // For a round without spare replicas: if set, it fails early if a replica answers no ping.
+  bool abandons_silent_replica = false;
   // If not null, it receives the duration of a long round.
   RequestTrace* trace = nullptr;
 };
@@ -75,6 +77,10 @@ class ReadRound {
     return attempt.state == State::answered ? &attempt.response : nullptr;
   }
 
+  bool has_replica_failed(size_t replica_index) const {
+    return attempts_[replica_index].state == State::failed;
+  }
+
   // Requires a round that succeeded.
   Bytes get_first_answer() const {
     return std::ranges::find(attempts_, State::answered, &Attempt::state)->response;
@@ -95,7 +101,8 @@ class ReadRound {
     }
   }
 
-  // Counts and returns the error for the client. Requires a round that failed.
+  // Both require a round that failed. The second also counts the error as that of a request.
+  Error describe_failure() const { return quorum_.describe_failure(/*is_write=*/false); }
   std::unexpected<Error> report_failure() const;
 
  private:
@@ -155,6 +162,7 @@ class ReadRound {
   void arm_hedge_timer(MonotonicTime now);
   void handle_timer();
   void handle_data_replica_timeout(MonotonicTime now);
+  void abandon_silent_replicas(MonotonicTime now);
   // Otherwise arms the timer for another try.
   bool try_spend_hedge(MonotonicTime now);
   // A ping tells a frozen replica from one that waits for its disk.

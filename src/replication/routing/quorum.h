@@ -68,6 +68,7 @@ class Quorum {
   }
   void record_failure(GroupIndex group, const Error& error);
 
+  ConsistencyLevel get_consistency() const { return consistency_; }
   GroupIndex get_group_count() const { return static_cast<GroupIndex>(groups_.size()); }
   // Negative if the group has more answers than it needs.
   int get_missing_count(GroupIndex group) const {

@@ -16,12 +16,14 @@ struct CoverageProbe {
   std::string_view protocol_label = {};
 };
 
-inline constexpr std::array<CoverageProbe, 14> kCoverageProbes = {{
+inline constexpr std::array<CoverageProbe, 16> kCoverageProbes = {{
     {"local tracked reads", "widecore_coordinator_reads_total", "tracked_local"},
     {"remote tracked reads", "widecore_coordinator_reads_total", "tracked_remote"},
     {"hedges", "widecore_coordinator_hedges_total"},
     {"coalesced reads", "widecore_coordinator_coalesced_reads_total"},
     {"read repairs", "widecore_coordinator_read_repairs_total"},
+    {"read views", "widecore_coordinator_read_views_total"},
+    {"read repair copies", "widecore_coordinator_read_repair_copies_total"},
     {"replayed writes", "widecore_catch_up_replayed_writes_total"},
     {"skipped duplicates", "widecore_catch_up_duplicate_writes_total"},
     {"replayed batches", "widecore_cql_replayed_batches_total"},

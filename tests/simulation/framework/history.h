@@ -59,7 +59,7 @@ struct Read {
   MonotonicTime start_time;
   MonotonicTime end_time;
   std::vector<Observation> observations;
-  // One page of a partition of at most 256 KiB, which shows each write as a whole or not at all.
+  // One page, which shows each write as a whole or not at all.
   bool is_atomic = false;
 };
 

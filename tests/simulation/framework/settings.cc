@@ -169,6 +169,10 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
       ring_random, {"", "{'class': 'LZ4Compressor'}", "{'class': 'ZstdCompressor'}",
                     "{'enabled': false}", "{'enabled': false}"});
   settings.drops_backlogs = ring_random.draw_bool(0.15);
+  // With these values, most reads of a whole partition take several rounds.
+  if (settings.has_large_partitions() && Random(ring_random).draw_bool(0.5)) {
+    settings.max_value_bytes = 50'000;
+  }
   return settings;
 }
 

@@ -151,7 +151,7 @@ Task<bool> Workload::run_read(Client& client, ReadStatement read, ConsistencyLev
   const Read record{.replica_count = count_replicas(consistency),
                     .start_time = start_time,
                     .end_time = get_monotonic_time(),
-                    .is_atomic = page_count == 1 && !settings_.has_large_partitions()};
+                    .is_atomic = page_count == 1};
   log_debug("read of {} replicas ends after {} us: {}", record.replica_count,
             to_microseconds(record.end_time - start_time), read.statement.description);
   record_verdict(read.statement, check_rows(read, record, partitions));

@@ -1,5 +1,4 @@
 #include <fmt/ranges.h>
-#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -106,33 +105,47 @@ TEST_F(PaddedPartitionTest, ScanWithALimitShowsAWriteAsAWhole) {
 
 TEST_F(PaddedPartitionTest, SecondPageShowsAWriteToItsOwnRowsAsAWhole) {
   constexpr std::string_view kQuery = "SELECT v FROM t WHERE k = 1";
-  write_rows(200);
-  execute_statements({"UPDATE t SET v = 0 WHERE k = 1 AND f = -1 AND n = 5 AND d = 1"});
-  const Page first = fetch_page(kQuery, {.page_size = 1});
-  const int torn_count = simulation_.run_task(machine_, [&] {
-    return count_torn_reads(std::string(kQuery), 200,
-                            {.page_size = 1000, .paging_state = first.paging_state});
-  });
-  EXPECT_EQ(torn_count, 0);
+  for (const int row_count : {200, 700}) {
+    write_rows(row_count);
+    execute_statements({"UPDATE t SET v = 0 WHERE k = 1 AND f = -1 AND n = 5 AND d = 1"});
+    const Page first = fetch_page(kQuery, {.page_size = 1});
+    const int torn_count = simulation_.run_task(machine_, [&] {
+      return count_torn_reads(std::string(kQuery), row_count,
+                              {.page_size = 1000, .paging_state = first.paging_state});
+    });
+    EXPECT_EQ(torn_count, 0);
+  }
 }
 
-// A known issue: replicas keep no snapshot between the reads of a query.
-TEST_F(PaddedPartitionTest, ReadOfALargePartitionShowsAPartOfAWrite) {
+TEST_F(PaddedPartitionTest, ReadOfALargePartitionShowsAWriteAsAWhole) {
   write_rows(700);
-  const int torn_count = simulation_.run_task(
-      machine_, [&] { return count_torn_reads("SELECT v FROM t WHERE k = 1", 700); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(torn_count, 0), "torn_count");
+  for (const char* clauses :
+       {"WHERE k = 1", "WHERE k = 1 GROUP BY f", "WHERE k = 1 ORDER BY f DESC", "WHERE k IN (0, 1)",
+        "WHERE k = 1 AND v >= 0 ALLOW FILTERING", "WHERE k = 1 BYPASS CACHE", ""}) {
+    expect_no_torn_read(fmt::format("SELECT v FROM t {}", clauses), 700);
+  }
+  EXPECT_EQ(read_metric("widecore_replica_read_views"), 0);
 }
 
-// A known issue with the same cause.
-TEST_F(PaddedPartitionTest, SecondPageShowsAPartOfAWrite) {
+TEST_F(PaddedPartitionTest, PageThatOneReadFillsOpensNoView) {
+  write_rows(700);
+  const Page first = fetch_page("SELECT v FROM t WHERE k = 1", {.page_size = 100});
+  fetch_page("SELECT v FROM t WHERE k = 1", {.page_size = 100, .paging_state = first.paging_state});
+  fetch_page("SELECT v FROM t WHERE k = 1 LIMIT 200", {});
+  EXPECT_EQ(read_metric("widecore_coordinator_read_views_total"), 0);
+  fetch_page("SELECT v FROM t WHERE k = 1 LIMIT 300", {});
+  EXPECT_EQ(read_metric("widecore_coordinator_read_views_total"), 1);
+}
+
+// Each page is a request of its own, and a paging state holds only a position and counts.
+TEST_F(PaddedPartitionTest, SecondPageShowsAWriteThatFollowsTheFirst) {
   constexpr std::string_view kQuery = "SELECT v FROM t WHERE k = 1";
   write_rows(2);
   const Page first = fetch_page(kQuery, {.page_size = 1});
   execute_statements({"UPDATE t SET v = 1 WHERE k = 1 AND f IN (1, 2) AND n = 5 AND d = 1"});
   const Page second = fetch_page(kQuery, {.page_size = 1, .paging_state = first.paging_state});
-  ASSERT_EQ(second.rows.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first.rows, second.rows), "second.rows");
+  EXPECT_EQ(first.rows, std::vector<std::string>{"0"});
+  EXPECT_EQ(second.rows, std::vector<std::string>{"1"});
 }
 
 // Each statement leaves rows that are live to a replica, but have no value: the cell of a dropped
@@ -162,6 +175,14 @@ TEST_P(ResidualRowTest, LimitsAndGroupsShowAWriteAsAWhole) {
   for (const char* clauses : {"k = 1 LIMIT 2", "k = 1 GROUP BY f", "k = 1 ORDER BY f DESC LIMIT 2",
                               "k IN (1, 2) PER PARTITION LIMIT 2", "k IN (1, 2) GROUP BY k, f"}) {
     expect_no_torn_read(fmt::format("SELECT v FROM t WHERE {}", clauses), 2);
+  }
+}
+
+TEST_P(ResidualRowTest, LargePartitionShowsAWriteAsAWhole) {
+  execute_statements({"UPDATE t SET v = 0 WHERE k = 1 AND f IN (1, 3) AND n = 5 AND d = 1"});
+  create_residual_rows("k = 1 AND f = 2 AND n IN " + format_sequence(10'000));
+  for (const char* clause : {"LIMIT 2", "GROUP BY f"}) {
+    expect_no_torn_read(fmt::format("SELECT v FROM t WHERE k = 1 {}", clause), 3);
   }
 }
 

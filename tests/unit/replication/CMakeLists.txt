@@ -1,1 +1,1 @@
-add_widecore_test(replication widecore_replication)
+add_widecore_test(replication widecore_convergence)

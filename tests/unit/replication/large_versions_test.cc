@@ -30,47 +30,12 @@ RowValues read_slice_of_large_versions(uint32_t row_count) {
 }
 
 TEST(LargeVersionsTest, RepairOfASliceCopiesAllRowsOfItsBatch) {
-  for (const uint32_t row_count : {40, 400}) {
+  for (const uint32_t row_count : {40, 400, 420}) {
     EXPECT_THAT(read_slice_of_large_versions(row_count), testing::ElementsAre("first", "last"));
   }
 }
 
-TEST(LargeVersionsTest, KnownIssueVersionsAboveTheReadLimitAreRepairedByTheSlice) {
-  const RowValues rows = read_slice_of_large_versions(420);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rows, testing::ElementsAre("first", "last")),
-                          "has 1 element");
-}
-
-// Node 1 has missed a deletion of over 4 MiB in each partition.
-TEST(LargeVersionsTest, AlternatingPagesOfOversizedPartitionsRepeatNoLargeReads) {
-  ReplicaCluster cluster{
-      {{1}, {1}, {1}}, {.replication_factor = 3}, 1, {.uses_tracked_reads = false}};
-  cluster.get_machine(2).kill_process();
-  const std::string large_value(10_KiB, 'x');
-  for (const Bytes key : {"first", "second"}) {
-    for (uint32_t row = 0; row < 600; ++row) {
-      cluster.write_to_store(0, key, make_row_deletion(0, row, 5));
-      cluster.write_to_store(1, key, make_row_write(0, row, 4, large_value));
-      if (row < 40) cluster.write_to_store(0, key, make_row_write(1, row, 4, large_value));
-    }
-  }
-  const auto count_replica_reads = [&](Bytes key, uint32_t row) {
-    const auto get_read_count = [&] {
-      return cluster.read_metric(1, "widecore_replica_requests_total", {{"operation", "read"}});
-    };
-    const double initial_count = get_read_count();
-    ByteBuffer ranges;
-    append_range(ranges, {make_prefix({0, row}), make_prefix({0, row + 1})});
-    EXPECT_OK(cluster.read_rows(0, key, ConsistencyLevel::quorum, {.ranges = ranges}));
-    return get_read_count() - initial_count;
-  };
-  const double first_count = count_replica_reads("first", 590);
-  count_replica_reads("second", 590);
-  // The reads of 0.5, 1, 2 and 4 MiB are omitted.
-  EXPECT_EQ(count_replica_reads("first", 595), first_count - 4);
-}
-
-// A known issue: each read holds one of few permits for several round trips.
+// A known issue: a core copies few partitions at a time.
 TEST(OversizedVersionsTest, KnownIssueConcurrentReadsWaitForEachOther) {
   constexpr int kPartitionCount = 13;
   ReplicaCluster cluster{

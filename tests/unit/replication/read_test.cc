@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/replication/replica_cluster.h"
 
@@ -148,14 +147,11 @@ TEST_F(ShrunkPartitionTest, RepairOfASliceCopiesAllRowsOfItsBatch) {
 }
 
 TEST_F(ShrunkPartitionTest, OneResultHasAllRows) {
-  for (const bool is_blocking : {false, true}) {
-    const std::string key = std::to_string(is_blocking);
-    write_versions(key);
-    const ReadCommand command{.key = make_partition_key(key), .now = kNow};
-    const ReadResult result = cluster.read_page(0, command, quorum, is_blocking).value();
-    EXPECT_FALSE(result.has_more);
-    EXPECT_THAT(list_row_values(command.slice, result), ElementsAre("first", "last"));
-  }
+  write_versions(kKey);
+  const ReadCommand command{.key = make_partition_key(kKey), .now = kNow};
+  const ReadResult result = cluster.read_page(0, command, quorum).value();
+  EXPECT_FALSE(result.has_more);
+  EXPECT_THAT(list_row_values(command.slice, result), ElementsAre("first", "last"));
 }
 
 TEST_F(ReadTest, RowDeletedOnOneReplicaDoesNotSplitTheResult) {
@@ -223,20 +219,6 @@ TEST_F(ReadTest, ExhaustedBudgetSkipsOnlyTheRepairsOfResultsThatAQuorumStores) {
   cluster.get_machine(1).pause_process();
   ASSERT_EQ(cluster.read_rows(2, "one peer").value().size(), 1);
   EXPECT_EQ(cluster.read_from_store(2, "one peer").size(), 1);
-}
-
-// A known issue.
-TEST_F(ReadTest, RepairsStayWithinTheBudgetIfEveryQuorumNeedsTheStaleReplica) {
-  constexpr int kKeyCount = 200;
-  cluster.get_machine(1).kill_process();
-  for (int index = 0; index < kKeyCount; ++index) {
-    const std::string key = std::to_string(index);
-    cluster.write_to_store(0, key, make_row_write(1, 1, 10, std::string(8_KiB, 'x')));
-    const Result<RowValues> rows = cluster.read_rows(2, key);
-    ASSERT_TRUE(rows ? rows->size() == 1 : rows.error().code == ErrorCode::overloaded);
-  }
-  const double repair_count = cluster.read_metric(2, "widecore_coordinator_read_repairs_total");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(repair_count, kKeyCount / 4), "repair_count");
 }
 
 TEST_F(ReadTest, WriteInFlightNeedsNoRepair) {

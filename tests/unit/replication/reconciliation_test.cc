@@ -70,6 +70,29 @@ TEST(ReconciliationTest, NewerRowInGroupNeedsOneRoundAndRepairsOnlyThatRow) {
   EXPECT_TRUE(compute_repair(reconciled.partition, current).empty());
 }
 
+TEST(ReconciliationTest, ExactRangesFindAResultAfterFurtherWrites) {
+  for (uint64_t seed = 0; seed < 5000; ++seed) {
+    Random random(seed);
+    std::vector<std::string> changes;
+    const auto add_changes = [&] {
+      for (int64_t count = random.draw_between(1, 30); count > 0; --count)
+        changes.push_back(draw_change(random));
+      return merge_changes(changes);
+    };
+    ByteBuffer ranges;
+    ReadResult result;
+    select_from_partition({.slice = draw_slice(random, ranges), .now = kNow}, add_changes(),
+                          result);
+    ranges = make_exact_ranges(result.partition);
+    const ReadCommand exact_command{.slice = {.ranges = ranges}, .now = kNow};
+    ReadResult later;
+    select_from_partition(exact_command, merge_changes(changes), later);
+    ASSERT_EQ(later.partition.view(), result.partition.view()) << seed;
+    select_from_partition(exact_command, add_changes(), later);
+    ASSERT_TRUE(compute_repair(result.partition, later).empty()) << seed;
+  }
+}
+
 TEST(ReconciliationTest, RandomDivergentReplicasMatchTheirFullMerge) {
   for (uint64_t seed = 0; seed < 20000; ++seed) {
     Random random(seed);

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "convergence/repair/repair_service.h"
 #include "replication/preferred_spans.h"
 
 namespace widecore::replication {
@@ -79,8 +80,12 @@ Task<> ReplicaCluster::run_node(Node& node) {
   node.coordinators = co_await run_on_all_cores([&] {
     const CoreId core = get_core_id();
     publish_preferred_spans(*node.cluster_services[core], *node.stores[core]);
-    return new Coordinator(*node.rpc_services[core], *node.cluster_services[core],
-                           *node.stores[core], options_);
+    auto* coordinator = new Coordinator(*node.rpc_services[core], *node.cluster_services[core],
+                                        *node.stores[core], options_);
+    // It copies large partitions for read repair.
+    new convergence::RepairService(*node.rpc_services[core], *node.cluster_services[core],
+                                   *node.stores[core], *coordinator);
+    return coordinator;
   });
   co_await run_on_all_cores(
       [&] { node.coordinators[get_core_id()]->connect_cores(node.coordinators); });
