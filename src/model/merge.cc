@@ -16,30 +16,35 @@ void collect_cells(CellCursor cursor, CellVector& cells) {
   for (Cell cell; cursor.read_next(cell);) cells.push_back(cell);
 }
 
-Tombstone purge_tombstone(Tombstone tombstone, WallSeconds purge_before) {
-  return tombstone.deletion_time < purge_before ? Tombstone() : tombstone;
+Tombstone purge_tombstone(Tombstone tombstone, PurgeBound purge_bound) {
+  return purge_bound.includes_tombstone(tombstone) ? Tombstone() : tombstone;
 }
 
-bool is_purgeable(const Liveness& liveness, WallSeconds purge_before) {
-  return liveness.expiry != 0 && liveness.expiry < purge_before;
+bool is_purgeable(const Liveness& liveness, PurgeBound purge_bound) {
+  return liveness.expiry != 0 && liveness.expiry < purge_bound.time;
+}
+
+bool is_purgeable(const Cell& cell, PurgeBound purge_bound) {
+  return is_purgeable(cell.liveness, purge_bound) &&
+         (!cell.is_deleted || cell.liveness.timestamp <= purge_bound.timestamp_floor);
 }
 
 // Returns the cells that remain after shadowing and then purging.
 std::span<Cell> purge_cells(CellVector& cells, Tombstone covering_tombstone,
-                            WallSeconds purge_before) {
+                            PurgeBound purge_bound) {
   const std::span<Cell> reconciled = reconcile_cells(cells, covering_tombstone);
   const auto removed = std::ranges::remove_if(
-      reconciled, [&](const Cell& cell) { return is_purgeable(cell.liveness, purge_before); });
+      reconciled, [&](const Cell& cell) { return is_purgeable(cell, purge_bound); });
   return reconciled.first(reconciled.size() - removed.size());
 }
 
-bool has_purgeable_data(const EntryCursor& entry, WallSeconds purge_before) {
+bool has_purgeable_data(const EntryCursor& entry, PurgeBound purge_bound) {
   const Row row = entry.get_row();
-  if (purge_tombstone(row.tombstone, purge_before) != row.tombstone) return true;
-  if (is_purgeable(row.marker, purge_before)) return true;
+  if (purge_tombstone(row.tombstone, purge_bound) != row.tombstone) return true;
+  if (is_purgeable(row.marker, purge_bound)) return true;
   CellCursor cursor = row.get_cells();
   for (Cell cell; cursor.read_next(cell);) {
-    if (is_purgeable(cell.liveness, purge_before)) return true;
+    if (is_purgeable(cell, purge_bound)) return true;
   }
   return false;
 }
@@ -94,7 +99,7 @@ class EntryMerger {
     }
     output_tombstone_ = options_.partition_tombstone.covers(range_tombstone_.timestamp)
                             ? Tombstone()
-                            : purge_tombstone(range_tombstone_, options_.purge_before);
+                            : purge_tombstone(range_tombstone_, options_.purge_bound);
   }
 
   // Copies the rows that only one input has and that nothing else affects. Returns false if the
@@ -107,7 +112,7 @@ class EntryMerger {
     EntryCursor entry = *next_;
     while (entry.is_valid() && entry.is_row() &&
            compare_positions(entry.get_position(), run_limit_) < 0 &&
-           (options_.purge_before == 0 || !has_purgeable_data(entry, options_.purge_before))) {
+           (options_.purge_bound.time == 0 || !has_purgeable_data(entry, options_.purge_bound))) {
       entry.advance();
     }
     const Bytes rows(next_->get_remaining().data(), entry.get_remaining().data());
@@ -131,13 +136,12 @@ class EntryMerger {
     const Tombstone outer_tombstone = std::max(options_.partition_tombstone, range_tombstone_);
     if (outer_tombstone.covers(row_tombstone.timestamp)) row_tombstone = {};
     const Tombstone covering_tombstone = std::max(outer_tombstone, row_tombstone);
-    if (covering_tombstone.covers(marker.timestamp) ||
-        is_purgeable(marker, options_.purge_before)) {
+    if (covering_tombstone.covers(marker.timestamp) || is_purgeable(marker, options_.purge_bound)) {
       marker = {};
     }
     writer_.append_row(position, marker,
-                       purge_cells(cells, covering_tombstone, options_.purge_before),
-                       purge_tombstone(row_tombstone, options_.purge_before), output_tombstone_);
+                       purge_cells(cells, covering_tombstone, options_.purge_bound),
+                       purge_tombstone(row_tombstone, options_.purge_bound), output_tombstone_);
   }
 
   void advance_cursors_at(Bytes position) {
@@ -183,7 +187,7 @@ void merge_entries(std::span<const Bytes> blocks, const MergeOptions& options, B
 }
 
 Tombstone merge_headers(std::span<const PartitionHeader> headers, ByteBuffer& output,
-                        WallSeconds purge_before) {
+                        PurgeBound purge_bound) {
   Tombstone tombstone;
   CellVector cells;
   for (const PartitionHeader& header : headers) {
@@ -191,16 +195,16 @@ Tombstone merge_headers(std::span<const PartitionHeader> headers, ByteBuffer& ou
     collect_cells(CellCursor(header.static_cells), cells);
   }
   if (cells.empty()) {
-    append_header(output, {.tombstone = purge_tombstone(tombstone, purge_before)});
+    append_header(output, {.tombstone = purge_tombstone(tombstone, purge_bound)});
   } else {
-    append_header(output, purge_tombstone(tombstone, purge_before),
-                  purge_cells(cells, tombstone, purge_before));
+    append_header(output, purge_tombstone(tombstone, purge_bound),
+                  purge_cells(cells, tombstone, purge_bound));
   }
   return tombstone;
 }
 
 void merge_partitions(std::span<const Bytes> partitions, ByteBuffer& output,
-                      WallSeconds purge_before) {
+                      PurgeBound purge_bound) {
   absl::InlinedVector<PartitionHeader, kMaxMergeWidth> headers;
   absl::InlinedVector<Bytes, kMaxMergeWidth> blocks;
   for (const Bytes partition : partitions) {
@@ -208,8 +212,8 @@ void merge_partitions(std::span<const Bytes> partitions, ByteBuffer& output,
     headers.push_back(view.header);
     blocks.push_back(view.entries);
   }
-  const Tombstone tombstone = merge_headers(headers, output, purge_before);
-  merge_entries(blocks, {.partition_tombstone = tombstone, .purge_before = purge_before}, output);
+  const Tombstone tombstone = merge_headers(headers, output, purge_bound);
+  merge_entries(blocks, {.partition_tombstone = tombstone, .purge_bound = purge_bound}, output);
 }
 
 bool compute_difference(Bytes merged, Bytes version, ByteBuffer& output) {

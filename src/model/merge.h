@@ -11,14 +11,24 @@
 // and do not yield: pass blocks of bounded size.
 namespace widecore {
 
+// What a merge omits, together with what that covers. The default omits nothing.
+struct PurgeBound {
+  // Tombstones must have been deleted, and cells and row markers have expired, before this time.
+  WallSeconds time = 0;
+  // A tombstone with a later timestamp stays, because a client may still write what it covers.
+  Timestamp timestamp_floor = std::numeric_limits<Timestamp>::max();
+
+  bool includes_tombstone(Tombstone tombstone) const {
+    return tombstone.deletion_time < time && tombstone.timestamp <= timestamp_floor;
+  }
+};
+
 struct MergeOptions {
   // The merged tombstone of all versions of the partition. Whatever it covers is omitted.
   Tombstone partition_tombstone;
   // The output is the block of this range. Inputs may extend beyond it.
   PositionRange range;
-  // Tombstones deleted, and cells and row markers expired, before this time are omitted, together
-  // with what they cover.
-  WallSeconds purge_before = 0;
+  PurgeBound purge_bound{};
 };
 
 // Merges blocks of one partition. With one input it clips that block to `options.range`.
@@ -27,10 +37,10 @@ void merge_entries(std::span<const Bytes> blocks, const MergeOptions& options, B
 
 // Appends the merged header, and returns the merged partition tombstone even if it was purged.
 Tombstone merge_headers(std::span<const PartitionHeader> headers, ByteBuffer& output,
-                        WallSeconds purge_before = 0);
+                        PurgeBound purge_bound = {});
 
 void merge_partitions(std::span<const Bytes> partitions, ByteBuffer& output,
-                      WallSeconds purge_before = 0);
+                      PurgeBound purge_bound = {});
 
 // Appends a partition with the parts of `merged` that `version` lacks, so that merging it into
 // `version` gives `merged`. `merged` must already include `version`. Returns false, and appends

@@ -53,7 +53,7 @@ ByteBuffer clean_partition(const PartitionView& partition, const CleanupRule& ru
 
 ByteBuffer normalize_partition(Bytes partition, WallSeconds purge_before, const CleanupRule& rule) {
   ByteBuffer purged;
-  merge_partitions({&partition, 1}, purged, purge_before);
+  merge_partitions({&partition, 1}, purged, {purge_before, rule.timestamp_floor});
   const PartitionView view = parse_partition(purged);
   if (needs_cleanup(view, rule)) return clean_partition(view, rule);
   return purged;

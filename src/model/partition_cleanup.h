@@ -16,6 +16,8 @@ struct CleanupRule {
   WallSeconds replicated_horizon = 0;
   // Ascending. Null if there are none.
   std::shared_ptr<const std::vector<ColumnId>> dropped_columns;
+  // It limits a purge that is combined with the cleanup: see PurgeBound::timestamp_floor.
+  Timestamp timestamp_floor = std::numeric_limits<Timestamp>::max();
 
   bool is_dropped_column(ColumnId id) const {
     return dropped_columns && std::ranges::binary_search(*dropped_columns, id);

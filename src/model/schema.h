@@ -16,6 +16,7 @@
 #include "model/ids.h"
 #include "model/placement.h"
 #include "model/roles.h"
+#include "model/timestamp_floors.h"
 #include "model/type_history.h"
 
 // The definitions of keyspaces, tables and user types. They are immutable: apply_schema_change() in
@@ -120,8 +121,9 @@ struct Schema {
   std::shared_ptr<const TypeHistory> type_history;
   // What every node of the cluster is known to support. It never decreases.
   uint16_t feature_level = 0;
+  std::shared_ptr<const TimestampFloors> timestamp_floors = std::make_shared<TimestampFloors>();
   WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id, roles, type_history,
-                  feature_level)
+                  feature_level, timestamp_floors)
 
   // Each returns nullptr if the object does not exist.
   const Role* find_role(std::string_view name) const;

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "model/features.h"
 #include "model/table_definition.h"
+#include "model/table_options.h"
 
 namespace widecore {
 namespace {
@@ -96,6 +98,7 @@ class SchemaEditor {
     RETURN_IF_ERROR(open_keyspace(change.target.keyspace, ErrorCode::invalid_argument));
     RETURN_IF_ERROR(check_is_absent(keyspace_->tables, "table", change.target.name));
     RETURN_IF_ERROR(validate_object_name("table", change.target.name));
+    RETURN_IF_ERROR(check_option_support(change.options));
     ASSIGN_OR_RETURN(TableSchema table, define_table(*keyspace_, change));
     table.table_id = schema_.next_table_id++;
     table.uuid = schema_.version;
@@ -105,6 +108,7 @@ class SchemaEditor {
 
   Result<void> apply_change(const AlterTable& change) {
     ASSIGN_OR_RETURN(TableSchema table, open_table(change.target));
+    RETURN_IF_ERROR(check_option_support(change.options));
     ASSIGN_OR_RETURN(table, alter_table(*keyspace_, std::move(table), change));
     store_table(std::move(table));
     return {};
@@ -163,6 +167,13 @@ class SchemaEditor {
     for (const auto& [name, table] : keyspace_->tables) {
       if (uses_type(table->columns, change.target.name)) return make_usage_error("table", name);
     }
+    return {};
+  }
+
+  Result<void> apply_change(const FloorChange& change) {
+    auto floors = std::make_shared<TimestampFloors>(*schema_.timestamp_floors);
+    floors->apply_change(change, schema_);
+    schema_.timestamp_floors = std::move(floors);
     return {};
   }
 
@@ -255,6 +266,15 @@ class SchemaEditor {
       store_table(std::move(refreshed));
     }
     return {};
+  }
+
+  Result<void> check_option_support(const NameMap<OptionValue>& options) const {
+    if (!options.contains(kMaxWriteAgeOption) ||
+        is_feature_enabled(schema_, Feature::timestamp_floors)) {
+      return {};
+    }
+    return make_error(ErrorCode::syntax_error, "table option '{}' needs an upgrade of all nodes",
+                      kMaxWriteAgeOption);
   }
 
   Schema& schema_;

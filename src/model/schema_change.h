@@ -110,7 +110,7 @@ struct DropType {
 // The index is stored in the metadata log: append new alternatives at the end.
 using SchemaChange =
     std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AlterTable, DropTable,
-                 TruncateTable, CreateType, AlterType, DropType, RoleChange>;
+                 TruncateTable, CreateType, AlterType, DropType, RoleChange, FloorChange>;
 
 // Whether a column of `table` has the user type, at any depth.
 bool has_user_type(const TableSchema& table, std::string_view type_name);

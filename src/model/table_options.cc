@@ -8,7 +8,9 @@
 namespace widecore {
 namespace {
 
-// It and `compression` are stored and reported like the ignored options, but have an effect.
+constexpr int32_t kDefaultMaxWriteAgeSeconds = 10 * 24 * 3600;
+// It, `compression` and max_write_age_seconds are stored and reported like the ignored options, but
+// have an effect.
 constexpr std::string_view kAutoSnapshotOption = "allow_auto_snapshot";
 
 constexpr IgnoredOption kIgnoredOptions[] = {
@@ -22,6 +24,7 @@ constexpr IgnoredOption kIgnoredOptions[] = {
     {"dclocal_read_repair_chance", TypeKind::float64},
     {"incremental_backups", TypeKind::boolean},
     {"max_index_interval", TypeKind::int32},
+    {kMaxWriteAgeOption, TypeKind::int32},
     {"memtable", TypeKind::text},
     {"memtable_flush_period_in_ms", TypeKind::int32},
     {"min_index_interval", TypeKind::int32},
@@ -95,6 +98,9 @@ Result<void> apply_option(TableOptions& options, const std::string& name,
     ASSIGN_OR_RETURN(options.default_ttl_seconds, get_seconds(name, value, kMaxTtlSeconds));
   } else if (name == "gc_grace_seconds") {
     ASSIGN_OR_RETURN(options.gc_grace_seconds, get_seconds(name, value, INT32_MAX));
+  } else if (name == kMaxWriteAgeOption) {
+    ASSIGN_OR_RETURN(const int32_t seconds, get_seconds(name, value, INT32_MAX));
+    options.ignored_options[name] = std::to_string(seconds);
   } else if (name == "read_repair") {
     ASSIGN_OR_RETURN(const std::string mode, get_constant(name, TypeKind::text, value));
     options.has_blocking_read_repair = convert_to_lower_case(mode) == "blocking";
@@ -125,13 +131,21 @@ const IgnoredOption* find_ignored_option(std::string_view name) {
 }
 
 bool is_option_without_effect(std::string_view name) {
-  if (name == kAutoSnapshotOption || name == kCompressionOption) return false;
+  if (name == kAutoSnapshotOption || name == kCompressionOption || name == kMaxWriteAgeOption) {
+    return false;
+  }
   return find_ignored_option(name) != nullptr || name == "id" || name == "extensions";
 }
 
 bool allows_auto_snapshot(const TableOptions& options) {
   const auto option = options.ignored_options.find(kAutoSnapshotOption);
   return option == options.ignored_options.end() || option->second != OptionValue("false");
+}
+
+int32_t get_max_write_age_seconds(const TableOptions& options) {
+  const auto option = options.ignored_options.find(kMaxWriteAgeOption);
+  if (option == options.ignored_options.end()) return kDefaultMaxWriteAgeSeconds;
+  return parse_option_number<int32_t>(std::get<std::string>(option->second)).value();
 }
 
 Result<void> apply_table_options(TableOptions& options, const NameMap<OptionValue>& values) {

@@ -11,6 +11,7 @@
 namespace widecore {
 
 constexpr int32_t kMaxTtlSeconds = 20 * 365 * 24 * 3600;
+inline constexpr std::string_view kMaxWriteAgeOption = "max_write_age_seconds";
 
 // A table option of Cassandra or ScyllaDB that is stored in TableOptions::ignored_options.
 struct IgnoredOption {
@@ -42,5 +43,7 @@ std::optional<Number> parse_option_number(std::string_view text) {
 // Whether DROP and TRUNCATE keep a snapshot. The option allow_auto_snapshot is stored with the
 // ignored ones, as it has no effect on the table itself.
 bool allows_auto_snapshot(const TableOptions& options);
+// The table's timestamp floor is at least this old. The option is stored in the same way.
+int32_t get_max_write_age_seconds(const TableOptions& options);
 
 }  // namespace widecore

@@ -1,6 +1,7 @@
 #include "server/sstable_formats.h"
 
 #include "model/compression_option.h"
+#include "model/features.h"
 
 namespace widecore::server {
 
@@ -16,8 +17,12 @@ std::optional<storage::SSTableFormat> SSTableFormatSelector::operator()(TableId 
     }
   }
   const auto table = compressions_.find(table_id);
-  return storage::SSTableFormat{.compression = table == compressions_.end() ? Compression::automatic
+  storage::SSTableFormat format{.compression = table == compressions_.end() ? Compression::automatic
                                                                             : table->second};
+  if (is_feature_enabled(schema, Feature::timestamp_floors)) {
+    format.version = storage::SSTableIndex::kLatestFormatVersion;
+  }
+  return format;
 }
 
 }  // namespace widecore::server

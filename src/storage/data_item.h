@@ -23,13 +23,16 @@ struct DataItem {
   // For a cell: its column, and the part of `size` that is its value.
   std::optional<ColumnId> column_id;
   uint32_t value_size = 0;
+  bool is_tombstone = false;  // Includes a deleted cell.
 };
 
 template <typename Visitor>
 void visit_tombstone_item(Tombstone tombstone, uint32_t size, Visitor& visit_item) {
   if (!tombstone) return;
-  visit_item(
-      DataItem{tombstone.timestamp, std::max<WallSeconds>(tombstone.deletion_time, 1), size});
+  visit_item(DataItem{.timestamp = tombstone.timestamp,
+                      .purge_time = std::max<WallSeconds>(tombstone.deletion_time, 1),
+                      .size = size,
+                      .is_tombstone = true});
 }
 
 template <typename Visitor>
@@ -37,7 +40,7 @@ void visit_cell_items(CellCursor cursor, Visitor& visit_item) {
   for (Cell cell; cursor.read_next(cell);) {
     const uint32_t size = DataItem::kRowOverhead + cell.path.size() + cell.value.size();
     visit_item(DataItem{cell.liveness.timestamp, cell.liveness.expiry, size, cell.column_id,
-                        static_cast<uint32_t>(cell.value.size())});
+                        static_cast<uint32_t>(cell.value.size()), cell.is_deleted});
   }
 }
 

@@ -23,9 +23,9 @@ ByteBuffer encode_row_ranges(Bytes partition) {
   return ranges;
 }
 
-ByteBuffer merge_versions(Bytes first, Bytes second, WallSeconds purge_before) {
+ByteBuffer merge_versions(Bytes first, Bytes second, PurgeBound purge_bound) {
   ByteBuffer merged;
-  merge_partitions(std::array{first, second}, merged, purge_before);
+  merge_partitions(std::array{first, second}, merged, purge_bound);
   return merged;
 }
 
@@ -54,8 +54,9 @@ Task<std::optional<ByteBuffer>> find_covering_tombstones(storage::Store& store,
   ByteBuffer purgeable;
   if (!compute_difference(stored, compared, purgeable)) co_return std::nullopt;
   co_await yield_if_needed();
-  if (merge_versions(stored, repaired.partition, horizon).view() ==
-      merge_versions(compared, repaired.partition, horizon).view()) {
+  const PurgeBound bound{horizon, rule.timestamp_floor};
+  if (merge_versions(stored, repaired.partition, bound).view() ==
+      merge_versions(compared, repaired.partition, bound).view()) {
     co_return std::nullopt;
   }
   co_return purgeable;

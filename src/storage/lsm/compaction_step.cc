@@ -46,18 +46,18 @@ Task<Result<CompactionOutput>> CompactionStep::merge_inputs() {
 }
 
 void CompactionStep::add_whole_partition(std::span<const Bytes> versions) {
-  WallSeconds purge_before = 0;
+  PurgeBound purge_bound;
   if (purger_.may_purge_partition()) {
     absl::InlinedVector<PartitionView, 8> parts;
     for (const Bytes version : versions) parts.push_back(parse_partition(version));
-    purge_before = purger_.find_purge_bound(parts);
+    purge_bound = purger_.find_purge_bound(parts);
   }
   Bytes partition;
-  if (versions.size() == 1 && purge_before == 0) {
+  if (versions.size() == 1 && purge_bound.time == 0) {
     partition = versions.front();
   } else {
     merged_.clear();
-    merge_partitions(versions, merged_, purge_before);
+    merge_partitions(versions, merged_, purge_bound);
     partition = merged_;
   }
   if (const PartitionView view = parse_partition(partition);
@@ -94,9 +94,10 @@ Task<Result<>> CompactionStep::stream_partition() {
     CO_ASSIGN_OR_RETURN(MergedBlock block, co_await reader.read_block(unread));
     co_await yield_if_needed();
     const PartitionView part{.entries = block.entries};
-    if (const WallSeconds purge_before = purger_.find_purge_bound({&part, 1})) {
+    if (const PurgeBound purge_bound = purger_.find_purge_bound({&part, 1});
+        purge_bound.time != 0) {
       merged_.clear();
-      merge_entries({&part.entries, 1}, {.range = block.range, .purge_before = purge_before},
+      merge_entries({&part.entries, 1}, {.range = block.range, .purge_bound = purge_bound},
                     merged_);
       block.entries = merged_;
     }

@@ -45,25 +45,26 @@ Timestamp Purger::find_outside_min_timestamp() const {
   return timestamp;
 }
 
-WallSeconds Purger::find_purge_bound(std::span<const PartitionView> parts) {
-  if (!may_purge_partition()) return 0;
+PurgeBound Purger::find_purge_bound(std::span<const PartitionView> parts) {
+  if (!may_purge_partition()) return {};
   WallSeconds bound = horizon_;
   WallSeconds min_time = PurgeStatistics::kNever;
   std::optional<Timestamp> outside_timestamp;
   for (const PartitionView& part : parts) {
     visit_items(part, [&](DataItem item) {
       if (item.purge_time == 0 || item.purge_time >= bound) return;
+      if (item.is_tombstone && item.timestamp > cleanup_rule_.timestamp_floor) return;
       if (!outside_timestamp) outside_timestamp = find_outside_min_timestamp();
       min_time = std::min(min_time, item.purge_time);
       if (item.timestamp >= *outside_timestamp) bound = item.purge_time;
     });
   }
-  if (min_time >= bound) return 0;
+  if (min_time >= bound) return {};
   if (!std::exchange(is_key_recorded_, true)) {
     append_little_endian(purged_keys_, key_.token);
     append_sized_bytes(purged_keys_, key_.bytes);
   }
-  return bound;
+  return {bound, cleanup_rule_.timestamp_floor};
 }
 
 Task<> Purger::invalidate_purged_partitions() const {
@@ -87,7 +88,8 @@ uint64_t estimate_garbage(const SSTable& sstable, const PurgeEnvironment& enviro
         index.first_tokens[(2 * sample + 1) * index.get_block_count() / (2 * kSampleCount)];
     const WallSeconds horizon = environment.get_horizon(index.table_id, token);
     const CleanupRule rule = sstable.get_cleanup_rule(token);
-    sum += statistics.estimate_garbage(horizon) + statistics.estimate_cleanup(horizon, rule);
+    sum += statistics.estimate_garbage(horizon, rule.timestamp_floor) +
+           statistics.estimate_cleanup(horizon, rule);
     // Version 1 has no such statistics. One byte makes a requested compaction rewrite the file.
     sum += index.format_version == 1 &&
            (rule.dropped_columns || statistics.min_purge_time < rule.replicated_horizon);

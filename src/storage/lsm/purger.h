@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "model/merge.h"
 #include "storage/lsm/version_set.h"
 
 namespace widecore::storage {
@@ -20,7 +21,8 @@ struct PurgeEnvironment {
 
 // The purge rule, for one compaction step: an item may be purged if it is older than the horizon,
 // and if its timestamp is below all data of the key that is not an input of the step. That data is
-// in memtables, which hold every log record that a restart would replay, and in other runs.
+// in memtables, which hold every log record that a restart would replay, and in other runs. A
+// tombstone must also be at or below the table's timestamp floor.
 class Purger {
  public:
   // `environment` is null if nothing may be purged. The arguments must outlive the purger.
@@ -29,9 +31,9 @@ class Purger {
 
   // `key` must stay valid until the next call.
   void begin_partition(const PartitionKey& key);
-  // Returns the MergeOptions::purge_before for parts of the partition that are merged together. It
-  // is 0 if they have nothing to purge.
-  WallSeconds find_purge_bound(std::span<const PartitionView> parts);
+  // Returns the bound for parts of the partition that are merged together. Its time is 0 if they
+  // have nothing to purge.
+  PurgeBound find_purge_bound(std::span<const PartitionView> parts);
   bool may_purge_partition() const { return horizon_ != 0; }
   const CleanupRule& get_cleanup_rule() const { return cleanup_rule_; }
 

@@ -5,9 +5,13 @@
 
 namespace widecore::storage {
 
-uint64_t PurgeStatistics::estimate_garbage(WallSeconds horizon) const {
+uint64_t PurgeStatistics::estimate_garbage(WallSeconds horizon, Timestamp timestamp_floor) const {
   if (min_purge_time >= horizon) return 0;
-  uint64_t size = 1;
+  // The oldest bucket may be purgeable in part.
+  uint64_t size = tombstone_buckets.empty();
+  for (const TombstoneBucket& bucket : tombstone_buckets) {
+    if (bucket.max_time < horizon && bucket.max_timestamp <= timestamp_floor) size += bucket.size;
+  }
   for (const PurgeBucket& bucket : buckets) size += bucket.max_time < horizon ? bucket.size : 0;
   return size;
 }
@@ -22,6 +26,17 @@ uint64_t PurgeStatistics::estimate_cleanup(WallSeconds horizon, const CleanupRul
     if (rule.is_dropped_column(column.column_id)) size += column.size;
   }
   return size;
+}
+
+Timestamp PurgeStatistics::find_max_purgeable_timestamp(WallSeconds horizon,
+                                                        Timestamp max_timestamp) const {
+  Timestamp timestamp = kMissingTimestamp;
+  for (const TombstoneBucket& bucket : tombstone_buckets) {
+    if (bucket.max_time < horizon && bucket.max_timestamp <= max_timestamp) {
+      timestamp = std::max(timestamp, bucket.max_timestamp);
+    }
+  }
+  return timestamp;
 }
 
 size_t PurgeStatisticsBuilder::get_bucket_index(WallSeconds time) const {
@@ -42,13 +57,14 @@ ItemBounds PurgeStatisticsBuilder::add_data(const PartitionView& data) {
     bounds.max_timestamp = std::max(bounds.max_timestamp, item.timestamp);
     bounds.max_purge_time = std::max(
         bounds.max_purge_time, item.purge_time == 0 ? PurgeStatistics::kNever : item.purge_time);
+    if (item.column_id) add_to_column(*item.column_id, item.size);
+    if (item.is_tombstone) return add_tombstone(item);
     if (item.purge_time != purge_time) {
       add_to_buckets(std::exchange(purge_time, item.purge_time), std::exchange(size, 0),
                      std::exchange(value_size, 0));
     }
     size += item.size;
     value_size += item.value_size;
-    if (item.column_id) add_to_column(*item.column_id, item.size);
   });
   add_to_buckets(purge_time, size, value_size);
   statistics_.min_timestamp = min_timestamp;
@@ -65,6 +81,14 @@ void PurgeStatisticsBuilder::add_to_buckets(WallSeconds purge_time, uint64_t siz
   value_sizes_[index] += value_size;
 }
 
+void PurgeStatisticsBuilder::add_tombstone(const DataItem& item) {
+  statistics_.min_purge_time = std::min(statistics_.min_purge_time, item.purge_time);
+  TombstoneBucket& bucket = tombstone_buckets_[get_bucket_index(item.purge_time)];
+  bucket.max_time = std::max<uint64_t>(bucket.max_time, item.purge_time);
+  bucket.size += item.size;
+  bucket.max_timestamp = std::max(bucket.max_timestamp, item.timestamp);
+}
+
 void PurgeStatisticsBuilder::add_to_column(ColumnId column_id, uint64_t size) {
   std::vector<ColumnSize>& columns = statistics_.column_sizes;
   auto column = std::ranges::lower_bound(columns, column_id, {}, &ColumnSize::column_id);
@@ -74,16 +98,24 @@ void PurgeStatisticsBuilder::add_to_column(ColumnId column_id, uint64_t size) {
   column->size += size;
 }
 
-PurgeStatistics PurgeStatisticsBuilder::build_statistics() const {
+PurgeStatistics PurgeStatisticsBuilder::build_statistics(bool has_tombstone_buckets) const {
   PurgeStatistics statistics = statistics_;
   for (size_t index = 0; index < buckets_.size(); ++index) {
-    if (buckets_[index].size != 0) statistics.buckets.push_back(buckets_[index]);
+    PurgeBucket bucket = buckets_[index];
+    const TombstoneBucket& tombstones = tombstone_buckets_[index];
+    if (!has_tombstone_buckets) {
+      bucket = {std::max(bucket.max_time, tombstones.max_time), bucket.size + tombstones.size};
+    } else if (tombstones.size != 0) {
+      statistics.tombstone_buckets.push_back(tombstones);
+    }
+    if (bucket.size != 0) statistics.buckets.push_back(bucket);
     if (value_sizes_[index] != 0) {
       statistics.value_buckets.push_back({buckets_[index].max_time, value_sizes_[index]});
     }
   }
   statistics.buckets.shrink_to_fit();
   statistics.value_buckets.shrink_to_fit();
+  statistics.tombstone_buckets.shrink_to_fit();
   return statistics;
 }
 

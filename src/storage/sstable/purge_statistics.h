@@ -14,6 +14,13 @@ struct PurgeBucket {
   uint64_t size = 0;
 };
 
+// Like PurgeBucket, for tombstones.
+struct TombstoneBucket {
+  uint64_t max_time = 0;
+  uint64_t size = 0;
+  Timestamp max_timestamp = kMissingTimestamp;
+};
+
 struct ColumnSize {
   uint64_t column_id = 0;
   uint64_t size = 0;
@@ -29,11 +36,16 @@ struct PurgeStatistics {
   // These are empty in format version 1.
   std::vector<PurgeBucket> value_buckets;  // The values of the expiring cells.
   std::vector<ColumnSize> column_sizes;    // Ascending by id.
+  // Before format version 5 this is empty, and `buckets` includes the tombstones.
+  std::vector<TombstoneBucket> tombstone_buckets;
 
   // Estimates the bytes that purging below `horizon` frees. It is 0 only if there are none.
-  uint64_t estimate_garbage(WallSeconds horizon) const;
+  uint64_t estimate_garbage(WallSeconds horizon, Timestamp timestamp_floor) const;
   // Estimates the further bytes that `rule` frees.
   uint64_t estimate_cleanup(WallSeconds horizon, const CleanupRule& rule) const;
+  // Returns the greatest timestamp of the `tombstone_buckets` that lie wholly before `horizon` and
+  // at or below `max_timestamp`, or kMissingTimestamp.
+  Timestamp find_max_purgeable_timestamp(WallSeconds horizon, Timestamp max_timestamp) const;
 };
 
 // Upper bounds over the items of some data.
@@ -48,7 +60,7 @@ class PurgeStatisticsBuilder {
   explicit PurgeStatisticsBuilder(WallSeconds now) : now_(now) {}
 
   ItemBounds add_data(const PartitionView& data);
-  PurgeStatistics build_statistics() const;
+  PurgeStatistics build_statistics(bool has_tombstone_buckets) const;
 
  private:
   static constexpr int kMantissaBits = 3;
@@ -56,12 +68,14 @@ class PurgeStatisticsBuilder {
 
   size_t get_bucket_index(WallSeconds time) const;
   void add_to_buckets(WallSeconds purge_time, uint64_t size, uint64_t value_size);
+  void add_tombstone(const DataItem& item);
   void add_to_column(ColumnId column_id, uint64_t size);
 
   const WallSeconds now_;
   PurgeStatistics statistics_;
   std::array<PurgeBucket, 2 * kBucketsPerDirection> buckets_{};
   std::array<uint64_t, 2 * kBucketsPerDirection> value_sizes_{};
+  std::array<TombstoneBucket, 2 * kBucketsPerDirection> tombstone_buckets_{};
 };
 
 }  // namespace widecore::storage

@@ -19,7 +19,7 @@ namespace widecore::storage {
 class SSTable;
 
 struct SSTableFormat {
-  uint32_t version = SSTableIndex::kLatestFormatVersion;  // Only tests of the readers select 3.
+  uint32_t version = 4;  // The latest that every peer can read.
   Compression compression = Compression::none;
 
   auto operator<=>(const SSTableFormat&) const = default;

@@ -30,6 +30,7 @@ void visit_arrays(Index& index, Visitor visit_array) {
   visit_array(index.max_timestamps);
   visit_array(index.max_purge_times);
   if (index.format_version >= 4) visit_array(index.block_max_timestamps);
+  if (index.format_version >= 5) visit_array(index.purge_statistics.tombstone_buckets);
 }
 
 template <typename T>

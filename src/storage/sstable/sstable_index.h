@@ -44,7 +44,7 @@ struct LargePartition {
 
 struct SSTableIndex {
   static constexpr int kFlagBits = 8;
-  static constexpr uint32_t kLatestFormatVersion = 4;
+  static constexpr uint32_t kLatestFormatVersion = 5;
 
   uint32_t format_version = kLatestFormatVersion;
   TableId table_id = 0;

@@ -369,7 +369,8 @@ Task<> SSTableWriter::build_filter() {
 Task<Result<>> SSTableWriter::append_index() {
   index_.first_token = index_.first_tokens.front();
   index_.data_size = size_;
-  index_.purge_statistics = purge_statistics_.build_statistics();
+  index_.purge_statistics =
+      purge_statistics_.build_statistics(/*has_tombstone_buckets=*/index_.format_version >= 5);
   co_await build_filter();
   while (index_.extend_slots()) co_await yield_if_needed();
   co_await set_capacity(index_.first_tokens, index_.first_tokens.size());

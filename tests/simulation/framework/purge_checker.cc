@@ -13,7 +13,7 @@ namespace {
 
 std::string merge_versions(std::initializer_list<Bytes> versions, WallSeconds horizon) {
   ByteBuffer merged;
-  merge_partitions(std::span(versions.begin(), versions.size()), merged, horizon);
+  merge_partitions(std::span(versions.begin(), versions.size()), merged, {horizon});
   return std::string(merged.view());
 }
 

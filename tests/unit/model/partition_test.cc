@@ -148,7 +148,7 @@ LiveRows decode_live_rows(Bytes partition) {
 
 std::string merge_all(const std::vector<Bytes>& partitions, WallSeconds purge_before = 0) {
   ByteBuffer output;
-  merge_partitions(partitions, output, purge_before);
+  merge_partitions(partitions, output, {purge_before});
   return std::string(output.view());
 }
 
