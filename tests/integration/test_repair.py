@@ -1,9 +1,17 @@
-"""The repair commands on a real cluster. Unit tests cover replicas that differ."""
+"""Repair on a real cluster."""
+
+import os
+import signal
+from collections.abc import Callable
 
 import pytest
+from cassandra import ConsistencyLevel
 
-from harness.cluster import LocalCluster
+from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, wait_until
 from harness.load import create_records_table, write_records
+from harness.wide_partitions import CREATE_TABLE, INSERT, execute_in_batches
+
+LARGE_PARTITION_ROW_COUNT = 12_000
 
 
 def test_repair_needs_all_replicas_and_leaves_no_difference(cluster: LocalCluster) -> None:
@@ -22,3 +30,53 @@ def test_repair_needs_all_replicas_and_leaves_no_difference(cluster: LocalCluste
     assert (comparison["difference_count"], comparison["differences"]) == (0, [])
     with pytest.raises(AssertionError, match="no matching table"):
         first.run_admin_command("compare-replicas", "--keyspace", "ks", "--table", "absent")
+
+
+def test_copy_of_a_large_partition_shows_only_whole_batches(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(cores_per_node=1, settings={"max_backlog_size": "1M"}))
+    first, second, third = cluster.nodes
+    session = cluster.open_session(first)
+    create_keyspace(session, "ks")
+    session.execute(CREATE_TABLE.format(table="ks.t"))
+    stale_session = cluster.open_session(third)
+    last_position = LARGE_PARTITION_ROW_COUNT - 1
+    select = stale_session.prepare(
+        f"SELECT value FROM ks.t WHERE key = 1 AND position IN (0, {last_position})"
+    )
+    select.consistency_level = ConsistencyLevel.ONE
+    insert = INSERT.format(table="ks.t")
+
+    # The paused node misses 120 MB, which its peers drop from their backlogs.
+    third.send_signal(signal.SIGSTOP)
+    value = os.urandom(10_000)
+    execute_in_batches(session, insert, [(1, 0, value), (1, last_position, value)])
+    rows = ((1, position, os.urandom(10_000)) for position in range(1, last_position))
+    execute_in_batches(session, insert, rows, batch_size=5)
+    execute_in_batches(session, insert, [(1, 0, b"last"), (1, last_position, b"last")])
+    rows = ((1, position, value) for position in range(1, 2000))
+    execute_in_batches(session, insert, rows, batch_size=5)
+    wait_until(
+        lambda: all(
+            node.sum_metric("widecore_catch_up_retained_log_bytes") < 10_000_000
+            for node in (first, second)
+        ),
+        "the backlog with the last batch is dropped",
+    )
+    third.send_signal(signal.SIGCONT)
+
+    def has_last_batch() -> bool:
+        values = [row.value for row in stale_session.execute(select)]
+        assert len(values) != 1 and len(set(values)) <= 1
+        return third.sum_metric("widecore_repair_staged_sstables_total") > 0 and b"last" in values
+
+    wait_until(has_last_batch, "the stale replica has the partition", timeout_s=300)
+    wait_until(
+        lambda: not any(
+            node.sum_metric("widecore_catch_up_peers_needing_repair") for node in cluster.nodes
+        ),
+        "no replica needs a repair",
+        timeout_s=300,
+    )
+    assert first.run_admin_command("compare-replicas")["difference_count"] == 0
