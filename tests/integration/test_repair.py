@@ -73,8 +73,10 @@ def test_copy_of_a_large_partition_shows_only_whole_batches(
 
     wait_until(has_last_batch, "the stale replica has the partition", timeout_s=300)
     wait_until(
-        lambda: not any(
-            node.sum_metric("widecore_catch_up_peers_needing_repair") for node in cluster.nodes
+        lambda: (
+            not any(
+                node.sum_metric("widecore_catch_up_peers_needing_repair") for node in cluster.nodes
+            )
         ),
         "no replica needs a repair",
         timeout_s=300,

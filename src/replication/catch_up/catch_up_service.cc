@@ -523,9 +523,13 @@ CursorState CatchUpService::capture_state() {
     if (cursor < state.default_cursor) state.lagging_cursors[peer] = cursor;
   }
   for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
-    (has_dropped_writes(peer) ? state.peers_with_dropped_writes : state.peers_with_copied_ranges)
-        .push_back(peer);
-    if (has_dropped_writes(peer)) state.lost_record_ends[peer] = get_lost_records_end(peer);
+    // The file has no marked partitions, so it has the next stronger mark in their place.
+    if (has_dropped_writes(peer) || deliveries_.has_refused_copies(peer)) {
+      state.peers_with_dropped_writes.push_back(peer);
+      state.lost_record_ends[peer] = get_lost_records_end(peer);
+    } else {
+      state.peers_with_copied_ranges.push_back(peer);
+    }
   }
   for (const auto& [peer, copy_count] : unconfirmed_copies_) {
     if (!needs_repair(peer)) state.peers_with_copied_ranges.push_back(peer);

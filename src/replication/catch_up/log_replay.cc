@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/logging.h"
+#include "model/features.h"
 #include "replication/catch_up/replay_receiver.h"
 #include "runtime/scheduling/backlog.h"
 #include "storage/log/log_cursor.h"
@@ -85,6 +86,8 @@ struct Batch {
   std::shared_ptr<const cluster::ClusterMetadata> metadata;
   StreamId stream_id = kNoStream;
   bool has_large_backlog = false;
+  // Whether a copy of its partition can take the place of a refused read repair or repair.
+  bool can_copy_partitions = false;
   LogSequence end_sequence = 0;
   std::map<CoreId, CoreBatch> parts;
   EncodedWrites moved_writes;
@@ -146,6 +149,10 @@ class BacklogSender {
     batch.metadata = context_.cluster.get_metadata();
     batch.stream_id = context_.deliveries.get_replay_stream_id();
     batch.has_large_backlog = range.last - first > kLargeBacklogSpan;
+    // A restarted peer may have acknowledged the record, and must then not serve reads without it.
+    batch.can_copy_partitions =
+        range.cause != ReplayCause::peer_restart &&
+        is_feature_enabled(batch.metadata->get_schema(), Feature::staged_repair);
     const Result<> filled =
         co_await fill_batch(batch, std::min(range.last, first + kMaxBatchSpan), range);
     batch.end_sequence = reader_.get_next_sequence();
@@ -217,7 +224,7 @@ class BacklogSender {
         write.mutation.key, write.metadata.stamp);
     if (!admitted) {
       if (is_transient(admitted.error().code)) return std::unexpected(admitted.error());
-      drop_writes(1, admitted.error().message);
+      if (!try_mark_refused_copy(batch, write)) drop_writes(1, admitted.error().message);
       return 0;
     }
 
@@ -282,20 +289,54 @@ class BacklogSender {
   }
 
   Task<Result<>> send_part(const Batch& batch, CoreId core, const CoreBatch& part) {
-    const cluster::NodeInfo& node = batch.metadata->get_node(peer_);
-    const Result<uint32_t> refused_count = co_await context_.rpc.call(
-        node.get_endpoint(core),
-        ReplayRequest{part.writes.contents, batch.has_large_backlog, part.unnamed_replicas,
-                      part.writes.origin_ids, batch.metadata->get_topology().placement_epoch},
-        get_monotonic_time() + ReplayRequest::kTimeout);
+    const Result<uint32_t> refused_count = co_await send_writes(batch, core, part, part.writes);
     // A call that failed may have been applied in part.
     context_.deliveries.add_report_recipient(context_.directory.get_remote_replica(peer_, core),
                                              batch.stream_id, part.other_peers,
                                              batch.end_sequence - 1);
     if (!refused_count) co_return std::unexpected(refused_count.error());
     context_.metrics.replayed_writes.increment(part.write_count - *refused_count);
-    if (*refused_count != 0) drop_writes(*refused_count, "the node refused them");
+    if (*refused_count == 0) co_return {};
+    co_return co_await handle_refusals(batch, core, part, *refused_count);
+  }
+
+  // Returns the number of refused writes.
+  Task<Result<uint32_t>> send_writes(const Batch& batch, CoreId core, const CoreBatch& part,
+                                     const EncodedWrites& writes) {
+    co_return co_await context_.rpc.call(
+        batch.metadata->get_node(peer_).get_endpoint(core),
+        ReplayRequest{writes.contents, batch.has_large_backlog, part.unnamed_replicas,
+                      writes.origin_ids, batch.metadata->get_topology().placement_epoch},
+        get_monotonic_time() + ReplayRequest::kTimeout);
+  }
+
+  // The response does not name the refused writes. So each copy in `part` counts as refused, and
+  // the other writes are sent again without them.
+  Task<Result<>> handle_refusals(const Batch& batch, CoreId core, const CoreBatch& part,
+                                 uint32_t refused_count) {
+    EncodedWrites other_writes;
+    ByteReader origin_ids(part.writes.origin_ids);
+    for (ByteReader reader(part.writes.contents); !reader.is_at_end();) {
+      ReplicatedWrite write = read_replicated_write(reader);
+      write.origin_id = read_origin_id(origin_ids);
+      if (!try_mark_refused_copy(batch, write)) other_writes.append_write(write);
+    }
+    if (other_writes.contents.empty()) co_return {};
+    if (other_writes.contents.size() != part.writes.contents.size()) {
+      CO_ASSIGN_OR_RETURN(refused_count, co_await send_writes(batch, core, part, other_writes));
+    }
+    if (refused_count != 0) drop_writes(refused_count, "the node refused them");
     co_return {};
+  }
+
+  // A purge round refuses all copies from before it, even those of a healthy peer. Unlike a dropped
+  // write, that requires no comparison of all data.
+  bool try_mark_refused_copy(const Batch& batch, const ReplicatedWrite& write) {
+    if (!batch.can_copy_partitions || write.metadata.stamp.source == MutationSource::client) {
+      return false;
+    }
+    context_.deliveries.mark_refused_copy(peer_, write.mutation.key);
+    return true;
   }
 
   void drop_writes(uint64_t count, std::string_view reason) {

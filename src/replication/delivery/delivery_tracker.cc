@@ -89,6 +89,14 @@ void DeliveryTracker::mark_partition(NodeId peer, const PartitionKey& key) {
   refresh_known_cursor(peer);
 }
 
+void DeliveryTracker::mark_refused_copy(NodeId peer, const PartitionKey& key) {
+  const PartitionMarks* marks = find_partition_marks(peer);
+  if (marks != nullptr && marks->size() == kMaxMarkedPartitionCount) return mark_for_repair(peer);
+  mark_partition(peer, key);
+  peers_with_refused_copies_.insert(peer);
+  interrupted_peers_.insert(peer);
+}
+
 const DeliveryTracker::PartitionMarks* DeliveryTracker::find_partition_marks(NodeId peer) const {
   const auto entry = partition_marks_.find(peer);
   return entry == partition_marks_.end() ? nullptr : &entry->second;
@@ -103,12 +111,14 @@ void DeliveryTracker::complete_partition_repair(NodeId peer, const OwnedPartitio
   marks->second.erase(entry);
   if (!marks->second.empty()) return;
   partition_marks_.erase(marks);
+  peers_with_refused_copies_.erase(peer);
   complete_repair(peer, 0);
 }
 
 void DeliveryTracker::remove_all_marks(NodeId peer) {
   repair_marks_.erase(peer);
   partition_marks_.erase(peer);
+  peers_with_refused_copies_.erase(peer);
 }
 
 void DeliveryTracker::mark_lost_records(NodeId peer, LogSequence end) {
@@ -136,7 +146,9 @@ void DeliveryTracker::renew_streams() {
 
 LogSequence DeliveryTracker::get_watermark(StreamId stream_id, NodeId peer) {
   if (!peer_verification_.require_verification(peer)) return 0;
-  if (is_replay_stream(stream_id)) return has_dropped_writes(peer) ? 0 : get_cursor(peer);
+  if (is_replay_stream(stream_id)) {
+    return has_dropped_writes(peer) || has_refused_copies(peer) ? 0 : get_cursor(peer);
+  }
   if (interrupted_peers_.contains(peer)) return 0;
   // A peer that loses a write copies it from this core, so the write must be synced here.
   return std::min(pending_writes_.get_own_cursor(peer), store_.get_durable_sequence() + 1);

@@ -110,6 +110,10 @@ class DeliveryTracker {
   // Records that `peer` may lack data of `key` that no replay will deliver. Until
   // complete_partition_repair(), this has the effects of a mark with RepairCause::copied_range.
   void mark_partition(NodeId peer, const PartitionKey& key);
+  // Like mark_partition(), for a logged read repair or repair that a purge fence keeps from `peer`.
+  // As after a dropped write, no watermark passes it, so its other holders keep it pending.
+  void mark_refused_copy(NodeId peer, const PartitionKey& key);
+  bool has_refused_copies(NodeId peer) const { return peers_with_refused_copies_.contains(peer); }
   // The value of a key is that of get_partition_mark_count() after it was last marked.
   using PartitionMarks = std::map<OwnedPartitionKey, uint64_t>;
   // Returns null if no partition is marked for `peer`.
@@ -158,6 +162,7 @@ class DeliveryTracker {
   // None is empty, and each peer is in `repair_marks_`.
   std::map<NodeId, PartitionMarks> partition_marks_;
   uint64_t partition_mark_count_ = 0;
+  std::set<NodeId> peers_with_refused_copies_;  // Each is in `partition_marks_`.
   RepairHooks default_repair_hooks_;
   RepairHooks* repair_hooks_ = &default_repair_hooks_;
   // Has the peers with dropped writes. Valid for those in `repair_marks_`.
