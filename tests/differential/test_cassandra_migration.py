@@ -403,6 +403,7 @@ class TestBadInput:
             ("*-big-Index.db", truncate_file, "big-Data.db is damaged"),
             ("*-big-Index.db", invert_middle_byte, "big-Data.db is damaged"),
             ("*-bti-Partitions.db", invert_middle_byte, "bti-Data.db is damaged"),
+            ("*-bti-CompressionInfo.db", truncate_file, "bti-Data.db is damaged"),
             ("*-big-Statistics.db", invert_middle_byte, "big-Data.db is damaged"),
         ],
     )

@@ -17,7 +17,6 @@ import org.apache.cassandra.dht.Token;
 import org.apache.cassandra.io.sstable.Component;
 import org.apache.cassandra.io.sstable.Descriptor;
 import org.apache.cassandra.io.sstable.KeyReader;
-import org.apache.cassandra.io.sstable.SSTableIdentityIterator;
 import org.apache.cassandra.io.sstable.format.SSTableFormat.Components;
 import org.apache.cassandra.io.sstable.format.SSTableReader;
 import org.apache.cassandra.io.sstable.format.StatsComponent;
@@ -31,6 +30,8 @@ import org.apache.cassandra.utils.ByteBufferUtil;
 
 /** One SSTable of one node's snapshot. Its files are only read. */
 final class SnapshotFile {
+  private static final int MIN_CHUNK_BYTES = 1024;
+
   private final String dataPath;
   private final ReplicatedRanges replicatedRanges;
   private final SSTableReader reader;
@@ -98,30 +99,40 @@ final class SnapshotFile {
   }
 
   /**
-   * Only the data file has a checksum. A damaged index or key bound would make a scan skip
-   * partitions without an error, so they are compared with the data.
+   * The index has no checksum. A damaged one would make a scan skip partitions without an error, so
+   * it is compared with the data and the statistics.
    */
   void verifyContents() {
     try (RandomAccessReader data = reader.openDataReader(); KeyReader index = reader.keyReader()) {
       reader.maybeGetDigestValidator().validate();
       DecoratedKey key = null;
-      for (; !data.isEOF(); index.advance()) {
-        long offset = data.getFilePointer();
+      long partitionCount = 0;
+      for (; !index.isExhausted(); index.advance(), ++partitionCount) {
+        long offset = index.dataPosition();
+        readChunksUpTo(data, offset);
         key = reader.decorateKey(ByteBufferUtil.readWithShortLength(data));
-        if (index.isExhausted() || index.dataPosition() != offset
-            || reader.getPosition(key, SSTableReader.Operator.EQ, false) != offset
-            || (offset == 0 && !key.equals(reader.getFirst()))) {
-          throw new IOException("the index lacks the partition at offset " + offset);
-        }
-        try (var partition = SSTableIdentityIterator.create(reader, data, key)) {
-          while (partition.hasNext()) partition.next();
+        if (reader.getPosition(key, SSTableReader.Operator.EQ, /* updateStats= */ false) != offset
+            || (partitionCount == 0 && !key.equals(reader.getFirst()))) {
+          throw new IOException("the index has another key for the data at offset " + offset);
         }
       }
-      if (!index.isExhausted() || !reader.getLast().equals(key)) {
-        throw new IOException("the index and the data end with different partitions");
+      readChunksUpTo(data, data.length());
+      // The sizes in this histogram are estimates, but their number is exact.
+      long expectedCount = reader.getEstimatedPartitionSize().count();
+      if (partitionCount != expectedCount || !reader.getLast().equals(key)) {
+        throw new IOException(
+            "the index ends after " + partitionCount + " of " + expectedCount + " partitions");
       }
     } catch (IOException | RuntimeException | Error failure) {
       throw describeFailure(failure);
+    }
+  }
+
+  /** A seek decompresses the chunk at its offset, which checks that entry of CompressionInfo.db. */
+  private static void readChunksUpTo(RandomAccessReader data, long offset) throws IOException {
+    if (offset < data.getFilePointer()) throw new IOException("the index is not ascending");
+    while (data.getFilePointer() < offset) {
+      data.seek(Math.min(offset, data.getFilePointer() + MIN_CHUNK_BYTES));
     }
   }
 
