@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import shutil
 import threading
 import time
@@ -15,6 +16,7 @@ from random import Random
 
 import pytest
 from cassandra import ConsistencyLevel
+from cassandra.auth import PlainTextAuthProvider
 from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, Session
 
 from differential.cassandra_cluster import (
@@ -23,6 +25,7 @@ from differential.cassandra_cluster import (
     run_cassandra,
     run_cassandra_script,
 )
+from harness.certificates import write_secret
 from harness.cluster import (
     ClusterOptions,
     LocalCluster,
@@ -56,6 +59,7 @@ class Migration:
     target: Session
     reader_directory: Path
     directory: Path
+    import_options: tuple[str, ...] = ()
 
     def execute_in_both(self, *statements: str) -> None:
         for statement in statements:
@@ -69,6 +73,7 @@ class Migration:
         return [
             "import",
             *list_table_options(self.source, self.target, self.directory),
+            *self.import_options,
             f"--reader-directory={self.reader_directory}",
             *(f"--snapshot={address}={path}" for address, path in snapshots.items()),
         ]
@@ -307,8 +312,19 @@ def test_import_refuses_only_keys_that_sorting_would_merge(
 def test_purge_hold_protects_the_deletions_after_the_snapshots(
     migration: Migration, start_cluster: Callable[[ClusterOptions], LocalCluster]
 ) -> None:
-    cluster = start_cluster(ClusterOptions(1, cores_per_node=1, settings={"purge_margin_s": 1}))
-    migration = replace(migration, target=cluster.open_session())
+    password = secrets.token_hex(8)
+    password_file = write_secret(migration.directory / "password", password)
+    settings = {
+        "purge_margin_s": 1,
+        "superuser_password_file": password_file,
+        "cluster_secret_file": write_secret(migration.directory / "secret", secrets.token_hex(16)),
+    }
+    cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1, settings=settings))
+    migration = replace(
+        migration,
+        target=cluster.open_session(auth_provider=PlainTextAuthProvider("admin", password)),
+        import_options=("--target-username=admin", f"--target-password-file={password_file}"),
+    )
     create_keyspace(migration.target, "ks", replication_factor=1)
     migration.execute_in_both("CREATE TABLE events (p int PRIMARY KEY) WITH gc_grace_seconds = 0")
     migration.source.execute("INSERT INTO events (p) VALUES (1)")
@@ -326,7 +342,9 @@ def test_purge_hold_protects_the_deletions_after_the_snapshots(
             "the horizon has passed the deletion",
         )
         for command in ("flush", "compact"):
-            cluster.nodes[0].run_admin_command(command)
+            cluster.nodes[0].run_admin_command(
+                command, f"--password-file={password_file}", "--allow-plaintext-password"
+            )
 
     migration.run_import(snapshots)
     delete_and_compact()
