@@ -47,6 +47,7 @@ spec:
                 --host-id "$host_id" \
                 --seeds widecore-0.widecore,widecore-1.widecore,widecore-2.widecore \
                 --data-directory /var/lib/widecore/data --memory-per-core 3G \
+                --runtime-directory /run/widecore-runtime \
                 --superuser-password-file /run/widecore/password \
                 --cluster-secret-file /run/widecore/secret
           env:
@@ -70,8 +71,12 @@ spec:
             httpGet: {path: /ready, port: 9180}
           volumeMounts:
             - {name: data, mountPath: /var/lib/widecore}
+            - {name: runtime, mountPath: /run/widecore-runtime}
             - {name: secrets, mountPath: /run/widecore, readOnly: true}
       volumes:
+        # It outlives a container, but not the pod: a recreated pod starts as after a reboot.
+        - name: runtime
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: secrets
           secret: {secretName: widecore, defaultMode: 0440}
   volumeClaimTemplates:

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "runtime/metrics.h"
+#include "runtime/position_file.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::cluster {
@@ -203,6 +204,7 @@ Task<Result<>> MetadataReplica::save_newest_state() {
   saved_epoch_ = state.epoch;
   saved_address_revision_ = address_revision;
   saved_change_count_ = state.schema->change_count;
+  if (is_state_saved()) record_unsaved_state(UnsavedState::metadata, false);
   co_return Result<>();
 }
 
@@ -222,6 +224,9 @@ Task<> MetadataReplica::run_publication_loop() {
     const MonotonicTime deadline = get_monotonic_time() + kMaxPublicationDelay;
     while (saved_epoch_ < state.epoch || saved_address_revision_ < address_revision) {
       if (!co_await epoch_changed_.wait_until(deadline)) break;
+    }
+    if (saved_epoch_ < state.epoch || saved_address_revision_ < address_revision) {
+      record_unsaved_state(UnsavedState::metadata, true);
     }
     co_await publisher_.publish_metadata(state, held_tables);
     published_epoch_ = state.epoch;

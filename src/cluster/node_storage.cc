@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "runtime/clock.h"
+#include "runtime/machine.h"
 #include "runtime/preemptible_serialization.h"
 #include "runtime/record_file.h"
 #include "runtime/reserved_file.h"
@@ -34,6 +35,7 @@ RaftRecord generate_raft_record() { return {.incarnation = get_random()() | 1}; 
 
 Task<Result<StoredNodeState>> NodeStorage::load_state() {
   CO_RETURN_IF_ERROR(co_await create_directories(directory_));
+  machine_fingerprint_ = co_await read_machine_fingerprint(directory_);
   CO_ASSIGN_OR_RETURN(auto raft, co_await read_value<RaftRecord>(get_path(kRaftFile)));
   CO_ASSIGN_OR_RETURN(auto identity, co_await read_value<NodeIdentity>(get_path(kIdentityFile)));
   CO_ASSIGN_OR_RETURN(auto metadata, co_await read_value<MetadataState>(get_path(kMetadataFile)));
@@ -54,6 +56,15 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
   if (stored.metadata && (!identity || identity->is_founding)) {
     stored.identity = {stored.metadata->topology->cluster_id};
     CO_RETURN_IF_ERROR(co_await save_identity(stored.identity));
+  } else if (stored.metadata && identity->machine_fingerprint != machine_fingerprint_) {
+    if (identity->machine_fingerprint != 0) {
+      log_info("the data directory was last used on another machine or at another path");
+      stored.identity.has_predecessor_data |= !stored.identity.has_unfenced_predecessor;
+      stored.identity.has_unfenced_predecessor = true;
+    }
+    // A full disk must not prevent the start. The next one then repeats this.
+    const Result<> saved = co_await save_identity(stored.identity);
+    if (!saved) log_warning("cannot save the machine fingerprint: {}", saved.error().message);
   }
   for (const std::string_view file_name : {kRaftFile, kMetadataFile, kRemovalsFile}) {
     co_await allocate_file_reserve(get_path(file_name));
@@ -61,7 +72,13 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
   co_return stored;
 }
 
-Task<Result<>> NodeStorage::save_identity(const NodeIdentity& identity) {
+std::vector<std::string> NodeStorage::list_paths() const {
+  return {get_path(kIdentityFile), get_path(kRaftFile), get_path(kMetadataFile),
+          get_path(kRemovalsFile)};
+}
+
+Task<Result<>> NodeStorage::save_identity(NodeIdentity identity) {
+  identity.machine_fingerprint = machine_fingerprint_;
   return save_record_file(kFormat, get_path(kIdentityFile), identity);
 }
 

@@ -17,7 +17,10 @@ struct NodeIdentity {
   // An earlier process of the member, at another address, may still be able to complete quorums.
   bool has_unfenced_predecessor = false;
   bool has_predecessor_data = false;  // This is the data directory of that process, or a copy.
-  WIDECORE_FIELDS(cluster_id, is_founding, has_unfenced_predecessor, has_predecessor_data)
+  // Of the process that saved the file; NodeStorage sets it. It is 0 in a file of an older version.
+  uint64_t machine_fingerprint = 0;
+  WIDECORE_FIELDS(cluster_id, is_founding, has_unfenced_predecessor, has_predecessor_data,
+                  machine_fingerprint)
 };
 
 // The id is stored with the state that it names, so that they can only be lost together.
@@ -54,8 +57,11 @@ class NodeStorage {
   // A damaged or missing file is rebuilt from the others where possible. Lost Raft state gives a
   // new incarnation. Errors: unsupported_version, and those of the filesystem.
   Task<Result<StoredNodeState>> load_state();
+  // See read_machine_fingerprint(). load_state() reads it.
+  uint64_t get_machine_fingerprint() const { return machine_fingerprint_; }
+  std::vector<std::string> list_paths() const;
 
-  Task<Result<>> save_identity(const NodeIdentity& identity);
+  Task<Result<>> save_identity(NodeIdentity identity);
   Task<Result<>> save_raft_record(const RaftRecord& record);
   void set_local_node_id(NodeId id) { local_node_id_ = id; }
   // Saves the local node id too.
@@ -75,6 +81,7 @@ class NodeStorage {
   std::string get_path(std::string_view file_name) const;
 
   std::string directory_;
+  uint64_t machine_fingerprint_ = 0;
   std::optional<NodeId> local_node_id_;
   std::map<std::string_view, SaveStatus> saves_by_file_name_;
 };

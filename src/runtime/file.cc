@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "runtime/core/core.h"
+#include "runtime/position_file.h"
 #include "runtime/salvaging_read.h"
 
 namespace widecore {
@@ -250,8 +251,12 @@ Task<Result<>> replace_file_through(File temporary_file, std::string path, Bytes
   }
   CO_RETURN_IF_ERROR(co_await temporary_file.truncate_to(contents.size()));
   CO_RETURN_IF_ERROR(co_await temporary_file.sync_data());
+  record_file_replacement(path, contents, ReplacementStep::written);
   CO_RETURN_IF_ERROR(co_await rename_file(temporary_file.get_path(), path));
-  co_return co_await sync_directory(get_parent_directory(path));
+  record_file_replacement(path, contents, ReplacementStep::renamed);
+  CO_RETURN_IF_ERROR(co_await sync_directory(get_parent_directory(path)));
+  record_file_replacement(path, contents, ReplacementStep::synced);
+  co_return {};
 }
 
 std::string get_parent_directory(std::string_view path) {

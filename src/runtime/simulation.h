@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -66,6 +67,8 @@ class SimulatedMachine {
   // Abandons all tasks, and drops, reorders and tears what was not synced. Peers notice nothing
   // until the machine starts again.
   void cut_power();
+  // Deletes the files of map_shared_memory(), as a reboot or cut_power() does.
+  void clear_shared_memory();
   // SIGSTOP and SIGCONT. The kernel still accepts connections and buffers input.
   void pause_process();
   void resume_process();
@@ -79,6 +82,11 @@ class SimulatedMachine {
   std::optional<int> get_exit_status() const { return exit_status_; }
   // Applies from the next start.
   void set_core_count(uint32_t core_count) { options_.core_count = core_count; }
+  // Changes read_machine_fingerprint(), as if another machine had this one's disk and address.
+  void replace_hardware() {
+    machine_id_ += '+';
+    clear_shared_memory();
+  }
   // Offsets get_wall_time() on this machine.
   void set_clock_skew(Duration skew) { clock_skew_ = skew; }
 
@@ -87,12 +95,15 @@ class SimulatedMachine {
 
  private:
   friend class SimulatedBackend;
+  friend class SimulatedFileDriver;
   friend class Simulation;
   void stop_process();
 
   Simulation& simulation_;
   MachineOptions options_;
   SimulatedDisk disk_;
+  std::string machine_id_ = options_.name;
+  std::map<std::string, std::shared_ptr<void>> shared_memory_by_path_;
   std::function<Task<>()> main_task_;
   SimulatedProcess* process_ = nullptr;
   std::optional<int> exit_status_;

@@ -46,6 +46,8 @@ std::vector<Setting> build_settings() {
       define_setting("cluster_name", &C::cluster_name, "Equal on all nodes of a cluster."),
       define_setting("data_directory", &C::data_directory,
                      "Holds all persistent state. Its filesystem should support O_DIRECT."),
+      define_setting("runtime_directory", &C::runtime_directory,
+                     "A directory on tmpfs that outlives the process. It holds the position file."),
       define_setting("datacenter", &C::datacenter, "The node's datacenter."),
       define_setting("rack", &C::rack, "The node's rack."),
       define_setting(
@@ -250,7 +252,7 @@ Result<Configuration> load_configuration_file(const std::string& path) {
   if (const Result<> result = apply_yaml_settings(configuration, yaml); !result) {
     return make_error(ErrorCode::invalid_configuration, "{}: {}", path, result.error().message);
   }
-  for (const auto member : {&C::data_directory, &C::superuser_password_file,
+  for (const auto member : {&C::data_directory, &C::runtime_directory, &C::superuser_password_file,
                             &C::cluster_secret_file, &C::alternate_cluster_secret_file,
                             &C::tls_certificate_file, &C::tls_key_file, &C::tls_ca_file}) {
     std::string& value = configuration.*member;
@@ -276,13 +278,14 @@ bool is_loopback_address(const IpAddress& address) {
 Result<> validate_configuration(const Configuration& configuration) {
   for (const auto& [name, text] : {std::pair{"cluster_name", configuration.cluster_name},
                                    {"data_directory", configuration.data_directory},
+                                   {"runtime_directory", configuration.runtime_directory},
                                    {"datacenter", configuration.datacenter},
                                    {"rack", configuration.rack}}) {
     if (text.empty()) {
       return make_error(ErrorCode::invalid_configuration, "setting '{}' must not be empty", name);
     }
     // Drivers decode the names as UTF-8 when they connect.
-    if (std::string_view(name) != "data_directory" && !is_valid_utf8(text)) {
+    if (!std::string_view(name).ends_with("_directory") && !is_valid_utf8(text)) {
       return make_error(ErrorCode::invalid_configuration, "setting '{}' must be UTF-8", name);
     }
   }

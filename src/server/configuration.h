@@ -18,7 +18,9 @@ namespace widecore::server {
 // The settings of one node, with their defaults. get_settings() describes each member.
 struct Configuration {
   std::string cluster_name = "widecore";
+  std::optional<Uuid> cluster_id;
   std::string data_directory = "data";
+  std::string runtime_directory = "/dev/shm";
   std::string datacenter = "datacenter1";
   std::string rack = "rack1";
   std::vector<std::string> seeds;

@@ -64,7 +64,7 @@ Result<> check_same_stripes(const std::string& data_directory, ShardingLayout st
                     data_directory, stored.ignore_msb, layout.ignore_msb);
 }
 
-Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout layout) {
+Task<Result<>> lock_data_directory(std::string data_directory) {
   Result<> locked = co_await create_directories(data_directory);
   if (locked) locked = co_await lock_directory(data_directory);
   if (!locked) {
@@ -73,6 +73,10 @@ Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout la
                          "write and that no other node uses",
                          locked.error().message);
   }
+  co_return {};
+}
+
+Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout layout) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await retire_outdated_stores(data_directory, layout));
     const Result<ShardingLayout> stored = co_await read_sharding_layout(data_directory);

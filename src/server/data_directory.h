@@ -29,10 +29,12 @@ std::string get_recovery_state_path(const std::string& data_directory);
 std::string get_purge_state_path(const std::string& data_directory);
 std::string get_clock_state_path(const std::string& data_directory);
 
-// Creates the directory if it is absent, locks it, and records `layout`. Stores of another core
-// count are moved aside: see import_retired_stores().
-// Errors: conflict: another process uses the directory.
-//         invalid_configuration: its files have another ignore_msb. corruption, io_error,
+// Creates the directory if it is absent, and locks it.
+// Errors: conflict: another process uses the directory. Those of the filesystem.
+Task<Result<>> lock_data_directory(std::string data_directory);
+// Records `layout` in the locked directory. Stores of another core count are moved aside: see
+// import_retired_stores().
+// Errors: invalid_configuration: its files have another ignore_msb. corruption, io_error,
 //         disk_full.
 Task<Result<>> open_data_directory(std::string data_directory, ShardingLayout layout);
 // Errors: invalid_configuration: the layouts differ in ignore_msb.

@@ -21,6 +21,7 @@
 #include "replication/coordinator.h"
 #include "replication/preferred_spans.h"
 #include "rpc/rpc_service.h"
+#include "runtime/position_file.h"
 #include "runtime/process.h"
 #include "server/admin/admin_command.h"
 #include "server/admin/health.h"
@@ -38,6 +39,7 @@
 #include "server/monitoring/node_inspector.h"
 #include "server/monitoring/table_metrics.h"
 #include "server/node_security.h"
+#include "server/runtime_directory.h"
 #include "server/sstable_formats.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/store.h"
@@ -268,12 +270,14 @@ Task<Result<>> Node::start() {
   log_info("starting widecore {} with {} cores of {} memory in {}", WIDECORE_VERSION,
            get_core_count(), format_value(ByteSize{get_memory_budget()}),
            configuration_.data_directory);
-  CO_RETURN_IF_ERROR(co_await retry_while_in_use(ErrorCode::conflict, [this] {
-    return open_data_directory(configuration_.data_directory,
-                               {get_core_count(), configuration_.sharding_ignore_msb});
-  }));
+  CO_RETURN_IF_ERROR(co_await retry_while_in_use(
+      ErrorCode::conflict, [this] { return lock_data_directory(configuration_.data_directory); }));
   CO_RETURN_IF_ERROR(co_await create_security_services());
   CO_RETURN_IF_ERROR(co_await check_ports_are_free());
+  CO_RETURN_IF_ERROR(co_await retry_while_in_use(
+      ErrorCode::conflict, [this] { return open_runtime_directory(configuration_); }));
+  const ShardingLayout layout{get_core_count(), configuration_.sharding_ignore_msb};
+  CO_RETURN_IF_ERROR(co_await open_data_directory(configuration_.data_directory, layout));
   CO_ASSIGN_OR_RETURN(Listener http_listener, co_await open_listener(kHttpPort));
   spawn(serve_http(*this, std::move(http_listener)));
   CO_RETURN_IF_ERROR(co_await open_stores());
@@ -281,7 +285,9 @@ Task<Result<>> Node::start() {
   register_certificate_handler(*this);
   CO_RETURN_IF_ERROR(co_await create_purge_service());
   CO_RETURN_IF_ERROR(co_await create_recovery_service());
+  record_boot(get_services().recovery->get_context().state.boots.back().boot_id);
   CO_RETURN_IF_ERROR(co_await join_cluster());
+  record_rollback_handled();
   co_await run_on_all_cores([this] {
     replication::publish_preferred_spans(*get_services().cluster, *get_services().store);
   });

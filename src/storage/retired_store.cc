@@ -74,7 +74,7 @@ class RetiredTables {
   const std::string store_directory_;
   const std::string directory_;
   SSTableContext context_{directory_, 0};
-  VersionSet versions_{context_, directory_};
+  VersionSet versions_{context_, directory_, /*is_retired=*/true};
 };
 
 // Returns the last sequence.

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "runtime/cross_core.h"
 #include "runtime/heap_pressure.h"
+#include "runtime/position_file.h"
 #include "runtime/scheduling/backlog.h"
 #include "storage/cache_warmer.h"
 #include "storage/flusher.h"
@@ -215,7 +216,12 @@ Task<Result<>> Store::Components::replay_log() {
     log_error("{}: the commit log has lost records: {}", options.directory, reason);
     return flusher.record_data_loss();
   };
-  co_return co_await log.recover_records(memtables.get_flushed_sequence(), replay, record_loss);
+  CO_RETURN_IF_ERROR(
+      co_await log.recover_records(memtables.get_flushed_sequence(), replay, record_loss));
+  const LogSequence sequence = log.get_accepted_sequence();
+  check_store_position(StorePosition::log_sequence, sequence, flusher.has_lost_data());
+  record_store_position(StorePosition::log_sequence, sequence);
+  co_return {};
 }
 
 Task<> Store::Components::replay_batch(const LogBatch& batch) {

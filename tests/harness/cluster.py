@@ -77,6 +77,24 @@ class Node:
         self.send_signal(signal.SIGKILL)
         wait_until(lambda: not self.is_running(), f"node {self.number} has exited")
 
+    def clear_runtime_directory(self) -> None:
+        """Deletes the position file, as a reboot does. The node must be stopped."""
+        assert not self.is_running(), f"node {self.number} is running"
+        for path in (self.directory / "run").glob("*"):
+            path.unlink()
+
+    def cut_power(self) -> None:
+        """Kills the process, and makes its next start one after a reboot."""
+        self.kill_process()
+        self.clear_runtime_directory()
+
+    def remove_runtime_directory(self) -> None:
+        """Frees what the launcher has created on tmpfs."""
+        link = self.directory / "run"
+        if link.is_symlink() and link.readlink().parent.name.startswith("widecore-node-"):
+            shutil.rmtree(link.readlink().parent, ignore_errors=True)
+            link.unlink()
+
     def list_stored_tokens(self) -> set[tuple[int, int]]:
         """Returns each (core, token) in the files of this node, which must be stopped."""
         listing = run_widecore("list-tokens", "--data-directory", self.data_directory).stdout
@@ -255,6 +273,7 @@ def run_cluster(
                 with suppress(FileNotFoundError):
                     print(f"Log of node {node.number}:\n{node.read_log()[-4000:]}")
                 shutil.rmtree(node.data_directory, ignore_errors=True)
+                node.remove_runtime_directory()
 
 
 def wait_for_transition(nodes: list[Node]) -> None:

@@ -4,6 +4,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "cli/launcher/runtime_link.h"
+
 namespace widecore::cli {
 namespace {
 
@@ -92,6 +94,10 @@ Result<> save_configuration(const NodeProcess& node, Configuration configuration
   if (configuration.data_directory == node.get_directory() / kDataDirectoryName) {
     configuration.data_directory = kDataDirectoryName;
   }
+  if (configuration.runtime_directory == node.get_directory() / kRuntimeLinkName ||
+      configuration.runtime_directory == Configuration().runtime_directory) {
+    configuration.runtime_directory = kRuntimeLinkName;
+  }
   RETURN_IF_ERROR(server::validate_configuration(configuration));
   std::error_code ignored_error;  // Writing the file then fails.
   fs::create_directory(node.get_directory(), ignored_error);
@@ -122,6 +128,7 @@ Result<Configuration> load_or_derive_configuration(const NodeProcess& node, cons
         fmt::format("rack{}", index / layout.datacenter_count % layout.rack_count + 1);
   }
   configuration.data_directory = kDataDirectoryName;
+  configuration.runtime_directory = kRuntimeLinkName;
   configuration.seeds.clear();
   for (uint32_t number = 1; number <= std::min(node_count, kMaxSeedCount); ++number) {
     configuration.seeds.push_back(layout.address_prefix + std::to_string(number));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "cli/launcher/runtime_link.h"
 #include "runtime/timer.h"
 #include "server/admin/admin_client.h"
 
@@ -140,11 +141,17 @@ Result<> launch_node(const NodeProcess& process, std::vector<LaunchedNode>& node
     fmt::print("Node {} is already running\n", process.get_number());
     return {};
   }
+  if (const Result<> linked = create_runtime_link(process.get_directory() / kRuntimeLinkName);
+      !linked) {
+    fmt::print(stderr, "Node {} has no runtime directory: {}\n", process.get_number(),
+               linked.error().message);
+  }
   ASSIGN_OR_RETURN(node.child_pid, process.start_process());
   return {};
 }
 
 Task<Result<>> start_nodes(std::vector<NodeProcess> processes, Duration timeout) {
+  remove_unlinked_runtime_directories();
   std::vector<LaunchedNode> nodes;
   Result<> result;
   for (const NodeProcess& process : processes) {

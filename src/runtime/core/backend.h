@@ -67,6 +67,10 @@ class FileDriver {
   virtual SystemResult<> sync_directory(const std::string& path) = 0;
   virtual SystemResult<> lock_directory(const std::string& path) = 0;
   virtual SystemResult<DiskSpace> get_disk_space(const std::string& path) = 0;
+  // The errno is EMEDIUMTYPE if `path` is not on tmpfs, and EWOULDBLOCK if it is locked.
+  virtual SystemResult<void*> map_shared_memory(const std::string& path, size_t size_bytes) = 0;
+  // Returns text that identifies the machine and `path` on it.
+  virtual std::string describe_location(const std::string& path) = 0;
 };
 
 // A connected socket that no core receives from yet. Destruction closes it unless it was attached.

@@ -12,6 +12,8 @@
 
 namespace widecore {
 
+class PositionFile;
+
 struct CoreIdentity {
   CoreId id = 0;
   uint32_t core_count = 1;
@@ -90,6 +92,7 @@ class Core {
   MetricRegistry metrics;
   Random random{0};
   Event termination_signal;
+  std::shared_ptr<PositionFile> position_file;
 
  private:
   struct ClassQueue {

@@ -1,6 +1,8 @@
 #include "runtime/simulation/simulated_file_driver.h"
 
 #include <cerrno>
+#include <cstdlib>
+#include <cstring>
 
 #include "base/assert.h"
 
@@ -204,6 +206,20 @@ SystemResult<DiskSpace> SimulatedFileDriver::get_disk_space(const std::string& p
   RETURN_IF_ERROR(disk_.filesystem_->find_inode(path));
   const uint64_t capacity = disk_.options_.capacity_bytes;
   return DiskSpace{capacity, capacity - std::min(capacity, disk_.get_used_bytes())};
+}
+
+SystemResult<void*> SimulatedFileDriver::map_shared_memory(const std::string& path,
+                                                           size_t size_bytes) {
+  std::shared_ptr<void>& memory = machine_.shared_memory_by_path_[path];
+  if (!memory) {
+    memory.reset(std::aligned_alloc(4_KiB, align_up(size_bytes, 4_KiB)), std::free);
+    std::memset(memory.get(), 0, size_bytes);
+  }
+  return mappings_.emplace_back(memory).get();
+}
+
+std::string SimulatedFileDriver::describe_location(const std::string& path) {
+  return machine_.machine_id_ + " " + path;
 }
 
 }  // namespace widecore

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "runtime/core/backend.h"
+#include "runtime/simulation.h"
 #include "runtime/simulation/event_queue.h"
 #include "runtime/simulation/simulated_disk.h"
 #include "runtime/simulation/simulated_filesystem.h"
@@ -12,7 +13,8 @@ namespace widecore {
 // One process's access to a SimulatedDisk: adds latency and injects the disk's faults.
 class SimulatedFileDriver final : public FileDriver {
  public:
-  SimulatedFileDriver(SimulatedDisk& disk, EventQueue& events) : disk_(disk), events_(events) {}
+  SimulatedFileDriver(SimulatedMachine& machine, EventQueue& events)
+      : machine_(machine), disk_(machine.get_disk()), events_(events) {}
 
   // For the end of the process: a write in progress may reach the disk, unsynced.
   void abandon_pending_writes();
@@ -30,6 +32,8 @@ class SimulatedFileDriver final : public FileDriver {
   SystemResult<> sync_directory(const std::string& path) override;
   SystemResult<> lock_directory(const std::string& path) override;
   SystemResult<DiskSpace> get_disk_space(const std::string& path) override;
+  SystemResult<void*> map_shared_memory(const std::string& path, size_t size_bytes) override;
+  std::string describe_location(const std::string& path) override;
 
  private:
   class Handle;
@@ -46,10 +50,12 @@ class SimulatedFileDriver final : public FileDriver {
   Task<SystemResult<size_t>> execute_request(SimulatedFileData& file, DiskRequest request);
   SystemResult<size_t> complete_write(SimulatedFileData& file, const DiskRequest& request);
 
+  SimulatedMachine& machine_;
   SimulatedDisk& disk_;
   EventQueue& events_;
   IntrusiveList<PendingWrite> pending_writes_;
   std::set<const SimulatedInode*> locked_directories_;
+  std::vector<std::shared_ptr<void>> mappings_;
 };
 
 }  // namespace widecore

@@ -49,9 +49,9 @@ class SimulatedBackend final : public Backend {
 // One run of a process. It is never freed, because abandoned tasks and objects refer to it.
 class SimulatedProcess {
  public:
-  SimulatedProcess(SimulatedDisk& disk, EventQueue& events, SimulatedNetwork& network,
+  SimulatedProcess(SimulatedMachine& machine, EventQueue& events, SimulatedNetwork& network,
                    SimulatedHost& host)
-      : file_driver(disk, events), network_driver(network, host) {}
+      : file_driver(machine, events), network_driver(network, host) {}
 
   SimulatedFileDriver file_driver;
   SimulatedNetworkDriver network_driver;

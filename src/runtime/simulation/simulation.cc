@@ -62,7 +62,7 @@ void SimulatedMachine::start_process(std::function<Task<>()> main_task) {
   SimulatedHost& host = network.get_host(get_address());
   host.is_powered = true;
   network.resume_deliveries(host);
-  process_ = new SimulatedProcess(disk_, *simulation_.events_, network, host);
+  process_ = new SimulatedProcess(*this, *simulation_.events_, network, host);
   for (CoreId core = 0; core < options_.core_count; ++core) {
     process_->cores.emplace_back(*this, *process_, core);
   }
@@ -92,7 +92,10 @@ void SimulatedMachine::cut_power() {
   simulation_.network_->get_host(get_address()).is_powered = false;
   kill_process();
   disk_.apply_power_loss();
+  clear_shared_memory();
 }
+
+void SimulatedMachine::clear_shared_memory() { shared_memory_by_path_.clear(); }
 
 void SimulatedMachine::pause_process() {
   if (is_running()) process_->is_paused = true;

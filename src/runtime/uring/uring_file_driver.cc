@@ -2,10 +2,14 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
+#include <sys/utsname.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <atomic>
@@ -179,6 +183,41 @@ SystemResult<DiskSpace> UringFileDriver::get_disk_space(const std::string& path)
   struct statvfs status{};
   RETURN_IF_ERROR(check_call(statvfs(path.c_str(), &status)));
   return DiskSpace{status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+}
+
+SystemResult<void*> UringFileDriver::map_shared_memory(const std::string& path, size_t size_bytes) {
+  struct statfs filesystem{};
+  RETURN_IF_ERROR(check_call(statfs(get_parent_directory(path).c_str(), &filesystem)));
+  if (filesystem.f_type != TMPFS_MAGIC) return std::unexpected(EMEDIUMTYPE);
+  const FileDescriptor descriptor(
+      open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  RETURN_IF_ERROR(check_call(descriptor.get()));
+  struct stat status{};
+  RETURN_IF_ERROR(check_call(fstat(descriptor.get(), &status)));
+  // Other users may create files in a directory such as /dev/shm.
+  if (status.st_uid != geteuid() || status.st_nlink != 1) return std::unexpected(EACCES);
+  // The mapping keeps the lock after the descriptor is closed.
+  RETURN_IF_ERROR(check_call(flock(descriptor.get(), LOCK_EX | LOCK_NB)));
+  // A store to an unallocated page would raise SIGBUS if the filesystem were full.
+  if (fallocate(descriptor.get(), 0, 0, static_cast<off_t>(size_bytes)) == 0) {
+    void* const memory = mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE,
+                              MAP_SHARED | MAP_POPULATE, descriptor.get(), 0);
+    if (memory != MAP_FAILED) return memory;
+  }
+  const int error_number = errno;
+  unlink(path.c_str());  // The next process must not take the contents for this one's.
+  return std::unexpected(error_number);
+}
+
+std::string UringFileDriver::describe_location(const std::string& path) {
+  std::string machine_id;  // Most containers have none.
+  std::ifstream("/etc/machine-id") >> machine_id;
+  utsname system{};
+  uname(&system);
+  std::error_code ignored_error;
+  const std::filesystem::path absolute_path = std::filesystem::absolute(path, ignored_error) / "";
+  return fmt::format("{} {} {}", machine_id, system.nodename,
+                     absolute_path.lexically_normal().string());
 }
 
 }  // namespace widecore

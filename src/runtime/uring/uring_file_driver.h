@@ -28,6 +28,8 @@ class UringFileDriver final : public FileDriver {
   SystemResult<> sync_directory(const std::string& path) override;
   SystemResult<> lock_directory(const std::string& path) override;
   SystemResult<DiskSpace> get_disk_space(const std::string& path) override;
+  SystemResult<void*> map_shared_memory(const std::string& path, size_t size_bytes) override;
+  std::string describe_location(const std::string& path) override;
 
  private:
   DiskBatcher batcher_;

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "runtime/cross_core.h"
+#include "runtime/position_file.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/scheduling/disk_budget.h"
 
@@ -274,6 +275,7 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   append_offset_ += padded_size;
   segment.payload_bytes += batch.size - kLogBatchHeaderSize;
   durable_sequence_ = batch.get_records().get_end_sequence() - 1;
+  record_store_position(StorePosition::log_sequence, durable_sequence_);
   commit_start_time_.reset();
   co_return &batch;
 }

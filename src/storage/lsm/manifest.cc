@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "runtime/position_file.h"
 #include "runtime/salvaging_read.h"
 #include "runtime/scheduler.h"
 
@@ -112,6 +113,10 @@ Task<Result<ManifestContents>> Manifest::recover_contents(
     recovered.contents.checkpoint = std::move(*checkpoint_after_loss);
   }
   sequence_number_ = recovered.sequence_number;
+  if (!is_retired_) {
+    check_store_position(StorePosition::manifest_sequence, newest ? sequence_number_ + 1 : 0,
+                         /*is_damaged=*/!newest);
+  }
   for (const size_t index : missing_indexes) {
     const AlignedBuffer encoded = encode_copy(sequence_number_, recovered.contents);
     CO_RETURN_IF_ERROR(co_await replace_file(get_path(index), encoded.view()));
@@ -129,13 +134,21 @@ Task<Result<ManifestContents>> Manifest::recover_contents(
   if (!stored && !(are_copies_equal && stored.error().code == ErrorCode::disk_full)) {
     co_return std::unexpected(stored.error());
   }
+  record_position();
   co_return std::move(recovered.contents);
 }
 
 Task<Result<>> Manifest::store_contents(const ManifestContents& contents) {
   co_await yield_if_needed();
   const AlignedBuffer encoded = encode_copy(++sequence_number_, contents);
-  co_return co_await write_copies(encoded.view());
+  CO_RETURN_IF_ERROR(co_await write_copies(encoded.view()));
+  record_position();
+  co_return {};
+}
+
+// Position 0 stands for no manifest.
+void Manifest::record_position() const {
+  if (!is_retired_) record_store_position(StorePosition::manifest_sequence, sequence_number_ + 1);
 }
 
 Task<Result<>> Manifest::write_copies(Bytes encoded) {

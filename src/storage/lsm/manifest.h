@@ -44,7 +44,9 @@ struct ManifestContents {
 // Ownership: one core. Calls must not overlap.
 class Manifest {
  public:
-  explicit Manifest(std::string directory) : directory_(std::move(directory)) {}
+  // The position file does not follow the manifest of a store that `is_retired`.
+  explicit Manifest(std::string directory, bool is_retired = false)
+      : directory_(std::move(directory)), is_retired_(is_retired) {}
 
   // Returns the newest valid contents, after writing them to both copies. If there is no copy and
   // `may_create` is true, the contents are empty. Otherwise, if no copy is valid, they hold only
@@ -61,8 +63,10 @@ class Manifest {
  private:
   std::string get_path(size_t copy_index) const;
   Task<Result<>> write_copies(Bytes encoded);
+  void record_position() const;
 
   const std::string directory_;
+  const bool is_retired_;
   std::array<File, 2> copies_;
   // The copy that is overwritten first. The other one is valid.
   size_t first_copy_index_ = 0;

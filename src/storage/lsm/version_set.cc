@@ -41,8 +41,8 @@ TableVersion& VersionEdit::edit_table(TableId table_id) {
   return *copy;
 }
 
-VersionSet::VersionSet(SSTableContext& context, std::string directory)
-    : context_(context), manifest_(std::move(directory)) {}
+VersionSet::VersionSet(SSTableContext& context, std::string directory, bool is_retired)
+    : context_(context), manifest_(std::move(directory), is_retired) {}
 
 Task<Result<>> VersionSet::recover_tables(bool was_created,
                                           std::optional<std::string> checkpoint_after_loss) {

@@ -28,7 +28,7 @@ class VersionEdit {
 // Ownership: one core.
 class VersionSet {
  public:
-  VersionSet(SSTableContext& context, std::string directory);
+  VersionSet(SSTableContext& context, std::string directory, bool is_retired = false);
 
   // Opens the SSTables of the manifest. One that is missing or has a corrupt index becomes a lost
   // span. See LsmOptions for the arguments. Errors: those of Manifest::recover_contents().

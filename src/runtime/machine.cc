@@ -1,0 +1,32 @@
+#include "runtime/machine.h"
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/checksum.h"
+#include "runtime/core/core.h"
+
+namespace widecore {
+
+Task<uint64_t> read_machine_fingerprint(std::string directory) {
+  FileDriver& driver = get_current_core().get_backend().get_file_driver();
+  std::string location;
+  co_await driver.run_blocking_job([&] { location = driver.describe_location(directory); });
+  co_return compute_hash(location) | 1;
+}
+
+Task<Result<void*>> map_shared_memory(std::string path, size_t size_bytes) {
+  FileDriver& driver = get_current_core().get_backend().get_file_driver();
+  SystemResult<void*> memory;
+  co_await driver.run_blocking_job([&] { memory = driver.map_shared_memory(path, size_bytes); });
+  if (memory) co_return *memory;
+  if (memory.error() == EWOULDBLOCK) {
+    co_return make_error(ErrorCode::conflict, "{} is in use by another process", path);
+  }
+  co_return make_error(ErrorCode::invalid_configuration, "cannot map {}: {}", path,
+                       memory.error() == EMEDIUMTYPE
+                           ? "its filesystem is not tmpfs"
+                           : std::generic_category().message(memory.error()));
+}
+
+}  // namespace widecore
