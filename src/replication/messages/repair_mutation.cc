@@ -1,8 +1,6 @@
 #include "replication/messages/repair_mutation.h"
 
 #include "model/merge.h"
-#include "model/schema.h"
-#include "storage/store.h"
 
 namespace widecore::replication {
 namespace {
@@ -75,12 +73,6 @@ void split_entries(Bytes block, size_t target_size, std::vector<ByteBuffer>& par
 }
 
 }  // namespace
-
-uint32_t get_atomic_repair_limit(const storage::Store& store, const Schema& schema) {
-  if (schema.feature_level >= 2) return kMaxAtomicRepairBytes;
-  // The other half is for the key, and for what the other replicas add.
-  return std::min<size_t>(kMaxAtomicRepairBytes, store.get_max_record_size() / 2);
-}
 
 std::vector<ByteBuffer> split_partition(Bytes partition, size_t target_size) {
   std::vector<ByteBuffer> parts;
