@@ -36,4 +36,4 @@ the large reads for each page, and timed out. A core now remembers up to 1,024, 
 If the partition changes during each of a repair's four merges, the last is stored, and can hold a part of a batch that arrived during it.
 Pulls and repairs of two replicas had the same defect, and were [fixed later](bug-pull-splits-batch.md).
 
-**Tests.** `ShrunkPartitionTest.*`, `ShrunkPartitionRepairTest.*` and `LargeVersionsTest.*`, whose `KnownIssue` test is an expected failure.
+**Tests.** `ShrunkPartitionTest.*`, `ShrunkPartitionRepairTest.*` and `LargeVersionsTest.*`. Read repair now [copies larger partitions atomically](design/bounded-read-repair.md).

@@ -26,6 +26,19 @@
 
 The earlier expected failure demanded under 50 repairs for 200 sequential reads of stale partitions, which only the first option satisfies. `ReadRepairTest.RepairsThatEveryQuorumNeedsLeaveRoomForWrites` replaces it: 500 concurrent reads all succeed, and no write is refused.
 
+## Measurement
+
+Three one-core processes shared four CPUs of a busy machine. One user got 6,000 reads/s and 100 appends/s through random replicas, beside 7,000 other operations/s. Release 0.3.0 and a development build ran alternately, three times for 25 s. No answer was wrong.
+
+| Worst 5 s of each run | 0.3.0 | Now |
+|---|---|---|
+| Internode traffic, MB/s | 331, 377, 315 | 7.0, 6.5, 7.0 |
+| Commit log, MB/s | 48, 56, 36 | 0.6, 0.7, 0.6 |
+| Read repairs per second | 138, 232, 73 | 0.4, 0.2, 0 |
+| Errors in the whole run | 63,000, 76,000, 37,000 | 0, 0, 0 |
+
+Almost no repair remains, so the exact check accounts for this gain. The other two limits have only the evidence of `ReadRepairTest`: 100 concurrent reads of a stale partition cause one repair, and 8 MB of repairs cause no refused write.
+
 ## Costs
 
 - If a large partition lacks a row on one of only two live replicas, reads of that row wait until the partition is compared or catch-up delivers the row, and may time out. Before, they took one small write.

@@ -38,6 +38,8 @@ A batch can still appear in part across two pages, and that is the defined behav
 
 A client that needs one state reads the rows in one page. `PaddedPartitionTest.SecondPageShowsAWriteThatFollowsTheFirst` asserts the behaviour.
 
-## Wrong guess
+## Wrong guesses
+
+The repeated read seemed to cost only time. In a seed with round trips of 45 ms and a timeout of 100 ms, it made paged reads time out where they had returned short pages. A page that has used a quarter of its timeout now ends with its first result, and the view's first read includes the next step.
 
 The simulation's "large" partitions had 25 values of 7 KB on average, so they rarely exceeded 256 KiB, and removing the exemption alone would have checked little. Half of those seeds now have values of 25 KB on average.

@@ -392,11 +392,14 @@ Task<Result<>> SelectExecution::resume_result(const ReadResult& result) {
 Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
   record_read_size(result);
   if (!is_cut_by_residual_rows(plan_.layout, command.slice, result, command.now)) [[likely]] {
-    if (needs_view(command, result)) [[unlikely]] {
+    const bool is_insufficient = needs_view(command, result);
+    if (is_insufficient && !should_end_page_with(result)) [[unlikely]] {
       co_return co_await read_through_view(command, /*is_widened=*/false);
     }
     CO_RETURN_IF_ERROR(page_->consume_result(result));
-    co_return co_await resume_result(result);
+    CO_RETURN_IF_ERROR(co_await resume_result(result));
+    if (is_insufficient) page_->end_page_early();
+    co_return Result<>();
   }
   ReadCommand widened = command;
   ReadResult latest;
@@ -431,10 +434,19 @@ bool SelectExecution::needs_view(const ReadCommand& read_command, const ReadResu
          can_open_view();
 }
 
+bool SelectExecution::should_end_page_with(const ReadResult& result) const {
+  const Duration quarter_timeout = (options.deadline - page_deadline_) / 2;
+  return get_cached_time() >= page_deadline_ - quarter_timeout &&
+         page_options_.page_size != kNoRowLimit && filter_.is_empty() && plan_.aggregates.empty() &&
+         count_rows(plan_.layout, command.slice, result, command.now).live_count != 0;
+}
+
 Task<Result<>> SelectExecution::read_through_view(ReadCommand first_command, bool is_widened) {
   if (views_ == nullptr) views_ = std::make_unique<Views>();
   // The step of a scan cuts small partitions too, which must not displace cached ones.
   first_command.bypass_cache |= is_scan();
+  // It repeats a discarded read, and includes the next one so that the view adds no round trip.
+  first_command.byte_limit += kContinuationByteLimit;
   const auto read_rows = [&]() -> Task<Result<>> {
     uint32_t byte_limit = 0;
     {
@@ -445,6 +457,7 @@ Task<Result<>> SelectExecution::read_through_view(ReadCommand first_command, boo
       CO_RETURN_IF_ERROR(page_->consume_result(result, is_widened));
       CO_RETURN_IF_ERROR(co_await resume_result(result));
     }
+    end_page_if_slow();
     co_return co_await continue_partition(byte_limit);
   };
   options.view = &views_->current;

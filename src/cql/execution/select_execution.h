@@ -87,6 +87,8 @@ class SelectExecution final : private replication::BatchedRead {
   bool can_open_view() const;
   // Whether the page probably needs more of the partition than `result`.
   bool needs_view(const ReadCommand& read_command, const ReadResult& result) const;
+  // Whether the reads have been so slow that a short page is safer than repeating `result`.
+  bool should_end_page_with(const ReadResult& result) const;
   // Consumes all that the page needs of the current partition, starting with `first_command`.
   Task<Result<>> read_through_view(ReadCommand first_command, bool is_widened);
   // Consumes the rows of `result` that the page has suspended, and yields between them.
