@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Builds the earlier releases from the Git history into build/releases, for the tests of rolling
+# Builds the earlier releases from the Git history into build/releases, for the tests of
 # upgrades. Those tests are skipped without them.
 source "$(dirname "$0")/common.sh"
 
-declare -A commits=([0.1.0]=83755f4 [0.2.0]=eded327)
+declare -A commits=([0.1.0]=83755f4 [0.2.0]=eded327 [0.3.0]=e52c9b1)
 
 install_packages "${BUILD_PACKAGES[@]}" git
 for version in "${!commits[@]}"; do

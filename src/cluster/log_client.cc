@@ -105,6 +105,9 @@ void LogClient::start() {
       });
   spawn(SchedulingClass::system, run_registration_loop());
   spawn(SchedulingClass::system, run_feature_level_loop());
+  register_metric_function("widecore_feature_level",
+                           "The level that all members support. It rises at the end of an upgrade.",
+                           [this] { return replica_.get_state().schema->feature_level; });
 }
 
 Task<Result<>> LogClient::change_schema(const SchemaChange& change,

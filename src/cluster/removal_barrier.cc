@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "cluster/schema_lease.h"
-#include "model/features.h"
 
 namespace widecore::cluster {
 namespace {
@@ -45,7 +44,7 @@ bool sets_only_passive_options(const SchemaChange& change) {
          !table->options.contains("read_repair");
 }
 
-// Returns what all replicas must save before `change` succeeds, if it sets the names or the
+// Returns what all replicas must save before `change` succeeds, if it sets the names, keys or
 // default TTL with which writes are evaluated. `pending` and `version` are from after `change`. A
 // repetition changes nothing, so the earlier removals of its tables count too.
 std::optional<Removal> find_write_redefinition(const SchemaChange& change,
@@ -59,6 +58,8 @@ std::optional<Removal> find_write_redefinition(const SchemaChange& change,
   } else if (const auto* type = std::get_if<AlterType>(&change);
              type && !type->renamed_fields.empty()) {
     keyspace = version.schema->find_keyspace(type->target.keyspace);
+  } else if (const auto* stage = std::get_if<SetLegacyKeyStage>(&change)) {
+    keyspace = version.schema->find_keyspace(stage->target.keyspace);
   }
   if (keyspace == nullptr) return std::nullopt;
   Removal redefinition;
@@ -186,13 +187,6 @@ Task<Result<>> RemovalBarrier::check_change(const SchemaChange& change) {
   // A table is also held for the placements of its earlier removals.
   PendingRemovals pending = replica_.get_removals();
   pending.record_removals({state.schema, state.topology}, *version->schema);
-  if (const auto* type = std::get_if<AlterType>(&change);
-      type && !type->renamed_fields.empty() &&
-      !is_feature_enabled(*state.schema, Feature::extended_type_history)) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "renaming a field is refused until all nodes have been upgraded to 0.3.0, "
-                         "and have been up at the same time");
-  }
   for (const Removal& drop :
        replica_.get_removals().list_drops_of_created_names(change, *state.schema)) {
     CO_RETURN_IF_ERROR(co_await check_drop_is_saved(drop));

@@ -14,7 +14,6 @@ enum class Feature : uint8_t {
   // the same effect in every release, and because stored data can be from before them.
   log_history = 2,
   dropped_column_names = 2,
-  normalized_keys = 2,
   outcome_targets = 3,
   recovery_history = 3,
   extended_type_history = 3,
@@ -29,7 +28,6 @@ enum class Feature : uint8_t {
   machine_fingerprints = 5,
   partition_views = 5,
   staged_repair = 5,
-  immutable_field_names = 5,
   legacy_key_migration = 5,
   grouped_tokens = 5,
 };

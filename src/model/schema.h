@@ -63,6 +63,8 @@ struct TableOptions {
   bool operator==(const TableOptions&) const = default;
 };
 
+enum class LegacyKeyStage : uint8_t;  // See model/legacy_keys.h.
+
 struct TableSchema {
   std::string keyspace;
   std::string name;
@@ -81,8 +83,9 @@ struct TableSchema {
   // Greater than the id of every present or dropped column.
   ColumnId next_column_id = 0;
   TableOptions options;
+  LegacyKeyStage legacy_key_stage{};
   WIDECORE_FIELDS(keyspace, name, table_id, uuid, version, columns, partition_key_count,
-                  clustering_count, static_count, next_column_id, options)
+                  clustering_count, static_count, next_column_id, options, legacy_key_stage)
 
   std::span<const ColumnSchema> get_partition_key_columns() const {
     return std::span(columns).first(partition_key_count);

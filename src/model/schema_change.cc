@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "model/features.h"
+#include "model/legacy_keys.h"
 #include "model/table_definition.h"
 #include "model/table_options.h"
 
@@ -102,6 +103,9 @@ class SchemaEditor {
     ASSIGN_OR_RETURN(TableSchema table, define_table(*keyspace_, change));
     table.table_id = schema_.next_table_id++;
     table.uuid = schema_.version;
+    if (is_feature_enabled(schema_, Feature::legacy_key_migration)) {
+      table.legacy_key_stage = LegacyKeyStage::absent;
+    }
     store_table(std::move(table));
     return {};
   }
@@ -124,6 +128,18 @@ class SchemaEditor {
   Result<void> apply_change(const TruncateTable& change) {
     ASSIGN_OR_RETURN(TableSchema table, open_table(change.target));
     table.table_id = schema_.next_table_id++;
+    store_table(std::move(table));
+    return {};
+  }
+
+  Result<void> apply_change(const SetLegacyKeyStage& change) {
+    ASSIGN_OR_RETURN(TableSchema table, open_table(change.target));
+    if (table.legacy_key_stage == change.new_stage) return {};
+    if (table.table_id != change.table_id || table.legacy_key_stage != change.old_stage) {
+      return make_error(ErrorCode::conflict, "table {}.{} was truncated or has another key stage",
+                        table.keyspace, table.name);
+    }
+    table.legacy_key_stage = change.new_stage;
     store_table(std::move(table));
     return {};
   }
@@ -302,8 +318,8 @@ bool has_user_type(const ColumnSchema& column, std::string_view type_name) {
 std::optional<QualifiedName> find_change_target(const SchemaChange& change) {
   return std::visit(
       []<typename Change>(const Change& body) -> std::optional<QualifiedName> {
-        if constexpr (kIsAnyOf<Change, CreateTable, AlterTable, DropTable, TruncateTable,
-                               AlterType>) {
+        if constexpr (kIsAnyOf<Change, CreateTable, AlterTable, DropTable, TruncateTable, AlterType,
+                               SetLegacyKeyStage>) {
           return body.target;
         } else if constexpr (kIsAnyOf<Change, CreateKeyspace, DropKeyspace>) {
           return QualifiedName{.keyspace = body.keyspace};

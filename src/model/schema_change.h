@@ -107,10 +107,19 @@ struct DropType {
   WIDECORE_FIELDS(target)
 };
 
+// Fails with `conflict` unless the table has `table_id` and one of the two stages.
+struct SetLegacyKeyStage {
+  QualifiedName target;
+  TableId table_id = 0;
+  LegacyKeyStage old_stage{};
+  LegacyKeyStage new_stage{};
+  WIDECORE_FIELDS(target, table_id, old_stage, new_stage)
+};
+
 // The index is stored in the metadata log: append new alternatives at the end.
-using SchemaChange =
-    std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AlterTable, DropTable,
-                 TruncateTable, CreateType, AlterType, DropType, RoleChange, FloorChange>;
+using SchemaChange = std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable,
+                                  AlterTable, DropTable, TruncateTable, CreateType, AlterType,
+                                  DropType, RoleChange, FloorChange, SetLegacyKeyStage>;
 
 // Whether a column of `table` has the user type, at any depth.
 bool has_user_type(const TableSchema& table, std::string_view type_name);

@@ -36,7 +36,8 @@ TableChange classify_table_change(const TableSchema& old_table, const TableSchem
       keep_request_options(old_table.options) != keep_request_options(new_table.options)) {
     return TableChange::redefinition;
   }
-  TableChange change = old_table.next_column_id == new_table.next_column_id
+  TableChange change = old_table.next_column_id == new_table.next_column_id &&
+                               old_table.legacy_key_stage == new_table.legacy_key_stage
                            ? TableChange::none
                            : TableChange::extension;
   for (const ColumnSchema& column : old_table.columns) {

@@ -8,7 +8,8 @@ namespace widecore {
 enum class TableChange : uint8_t {
   // No request has another meaning: only the comment, gc_grace_seconds or tuning options differ.
   none,
-  // Columns or fields were added. The request would not read them, or would misread their values.
+  // Columns or fields were added. The request would not read them, or would misread their values. A
+  // new LegacyKeyStage counts too.
   extension,
   // Columns were dropped.
   removal,

@@ -35,6 +35,7 @@
 #include "server/data_directory.h"
 #include "server/event_publisher.h"
 #include "server/http/http_server.h"
+#include "server/legacy_key_mover.h"
 #include "server/monitoring/hot_key_log.h"
 #include "server/monitoring/node_inspector.h"
 #include "server/monitoring/table_metrics.h"
@@ -296,6 +297,7 @@ Task<Result<>> Node::start() {
   register_erasure_handler(*this);
   CO_RETURN_IF_ERROR(co_await join_ring());
   restore_ledger_ = std::make_unique<RestoreLedger>(*this);
+  legacy_key_mover_ = std::make_unique<LegacyKeyMover>(get_services());
   create_repair_scheduler();
   register_health_handler(*this);
   register_top_partitions_handler(*this);

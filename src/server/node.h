@@ -40,6 +40,7 @@ namespace widecore::server {
 class CqlAcceptor;
 class CqlServer;
 class DroppedTableService;
+class LegacyKeyMover;
 class RestoreLedger;
 class TableMetrics;
 struct CoreSecurity;
@@ -99,6 +100,7 @@ class Node {
   convergence::RepairScheduler& get_repair_scheduler() { return *repair_scheduler_; }
   DroppedTableService& get_dropped_tables() { return *dropped_tables_; }
   RestoreLedger& get_restore_ledger() { return *restore_ledger_; }
+  const LegacyKeyMover& get_legacy_key_mover() const { return *legacy_key_mover_; }
   // Held while a snapshot is created or deleted.
   Semaphore& get_snapshot_mutex() { return snapshot_mutex_; }
 
@@ -129,6 +131,7 @@ class Node {
   std::unique_ptr<convergence::PurgeScheduler> purge_scheduler_;
   std::unique_ptr<DroppedTableService> dropped_tables_;
   std::unique_ptr<RestoreLedger> restore_ledger_;
+  std::unique_ptr<LegacyKeyMover> legacy_key_mover_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;
   Semaphore snapshot_mutex_{1};
   Event drain_completion_;

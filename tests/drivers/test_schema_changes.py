@@ -1,11 +1,10 @@
 """Running clients of all stock drivers keep their prepared statements across schema changes."""
 
 from collections.abc import Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from cassandra import InvalidRequest
 from cassandra.cluster import Session
 
 from drivers.client_program import CLIENTS, ClientProgram, run_client
@@ -16,7 +15,7 @@ from harness.cluster import (
     select_rows,
     wait_until,
 )
-from harness.releases import run_release_cluster
+from harness.releases import PREVIOUS_RELEASE, run_release_cluster, wait_until_upgraded
 
 CREATE_TYPE = "CREATE TYPE point (x bigint)"
 CREATE_TABLE = "CREATE TABLE t (k int PRIMARY KEY, score bigint, position frozen<point>)"
@@ -152,8 +151,8 @@ def test_compatible_changes_keep_statements_working(
             # A Go program has no statement to prepare again, so it must learn of the field.
             assert clients.programs["gocql"].run_command(f"point 9 {WRITE_POINT}") == "ok"
             assert select_rows(clients.session, "SELECT position.y FROM t") == [(9,)]
-    clients.change_schema("ALTER TYPE point RENAME y TO new_y", "ALTER TYPE point ADD w text")
-    clients.session.execute("UPDATE t SET position = {x: 1, new_y: 2, w: 'w'} WHERE k = 1")
+    clients.change_schema("ALTER TYPE point ADD w text")
+    clients.session.execute("UPDATE t SET position = {x: 1, y: 2, w: 'w'} WHERE k = 1")
     for name, program in clients.programs.items():
         assert program.run_command(f"read position {READ_POINT}") == "1", name
     clients.prepare_python_statements_again()
@@ -178,30 +177,21 @@ def test_type_changes_give_no_wrong_value(clients: RunningClients) -> None:
     clients.check_no_value_is_misread()
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
-def test_statements_outlast_a_rolling_upgrade(version: str, tmp_path: Path) -> None:
+def test_statements_outlast_a_rolling_upgrade(tmp_path: Path) -> None:
     with ExitStack() as stack:
-        cluster = stack.enter_context(run_release_cluster(version, tmp_path, ClusterOptions()))
+        cluster = stack.enter_context(
+            run_release_cluster(PREVIOUS_RELEASE, tmp_path, ClusterOptions())
+        )
         clients = RunningClients(cluster, stack)
         for index, _ in enumerate(clients.restart_nodes()):
             clients.check_statements_work()
             if index == len(cluster.nodes) - 1:
                 break
-            if version == "0.1.0":
-                with pytest.raises(InvalidRequest, match="until all nodes have been upgraded"):
-                    clients.change_schema("ALTER TABLE t DROP score")
-            else:
-                clients.change_schema("ALTER TABLE t DROP score", "ALTER TABLE t ADD score text")
-                clients.change_schema("ALTER TABLE t DROP score", "ALTER TABLE t ADD score bigint")
-                clients.check_statements_work()
-
-        def drop_keyspace() -> bool:
-            with suppress(InvalidRequest):
-                clients.session.execute("DROP KEYSPACE drivers")
-                return True
-            return False
-
-        wait_until(drop_keyspace, "the cluster has recorded the upgrade")
+            clients.change_schema("ALTER TABLE t DROP score", "ALTER TABLE t ADD score text")
+            clients.change_schema("ALTER TABLE t DROP score", "ALTER TABLE t ADD score bigint")
+            clients.check_statements_work()
+        wait_until_upgraded(cluster)
+        clients.session.execute("DROP KEYSPACE drivers")
         clients.create_schema("double")
         clients.check_no_value_is_misread()
         clients.session.execute("DROP KEYSPACE drivers")

@@ -1,11 +1,15 @@
 """Drivers that encode an object by its field names store all of its fields."""
 
+from collections.abc import Iterator
+from pathlib import Path
+
 import pytest
+from cassandra import InvalidRequest
 from cassandra.cluster import Session
 
 from drivers.client_program import run_client
-from harness.cluster import LocalCluster, create_keyspace, select_rows
-from harness.known_issues import assert_promise, expect_failure
+from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows, wait_until
+from harness.releases import PREVIOUS_RELEASE, run_release_cluster, upgrade_all_nodes
 
 CREATE_TABLE = "CREATE TABLE t (k int PRIMARY KEY, position frozen<point>)"
 WRITE_POINT = "UPDATE t SET position = ? WHERE k = 1"
@@ -14,8 +18,19 @@ RENAME_FIELD = "ALTER TYPE point RENAME w TO y"
 
 
 @pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[LocalCluster]:
+    """The last node runs the previous release, which renames fields of types that are in use."""
+    with run_release_cluster(PREVIOUS_RELEASE, tmp_path, ClusterOptions()) as mixed_cluster:
+        for node in mixed_cluster.nodes[:-1]:
+            mixed_cluster.stop_node_safely(node)
+            mixed_cluster.start_node(node)
+            node.wait_until_recovered()
+        yield mixed_cluster
+
+
+@pytest.fixture
 def schema_session(cluster: LocalCluster) -> Session:
-    session = cluster.open_session()
+    session = cluster.open_session(cluster.nodes[-1])
     create_keyspace(session, "drivers")
     session.execute("CREATE TYPE point (x bigint, w bigint)")
     return session
@@ -85,16 +100,35 @@ def test_new_nodejs_connection_refuses_the_earlier_field_name(
     assert select_rows(schema_session, "SELECT position.z FROM t") == []
 
 
-@expect_failure("a Python driver encodes an absent attribute as null")
 def test_python_object_with_the_earlier_field_name_stores_no_null(
     cluster: LocalCluster, schema_session: Session
 ) -> None:
     schema_session.execute(CREATE_TABLE)
-    schema_session.execute("ALTER TYPE point RENAME x TO z")
+    with pytest.raises(InvalidRequest, match="while table t uses it"):
+        cluster.open_session(cluster.nodes[0]).execute("ALTER TYPE drivers.point RENAME x TO z")
     with run_client("scylla-driver", cluster.nodes[0]) as client:
-        answer = client.run_command(f"point 1 {WRITE_POINT}")
-    rows = select_rows(schema_session, "SELECT position.z FROM t")
-    assert_promise(rows != [(None,)], f"the answer is {answer}, and the field is null")
+        assert client.run_command(f"point 1 {WRITE_POINT}") == "ok"
+    assert select_rows(schema_session, "SELECT position.x FROM t") == [(1,)]
+
+
+def test_upgrade_moves_a_nodejs_key_with_an_omitted_field(tmp_path: Path) -> None:
+    select = "SELECT v FROM drivers.t WHERE k = {x: 1}"
+    with run_release_cluster("0.2.0", tmp_path, ClusterOptions(4, 2, "128M")) as old_cluster:
+        node = old_cluster.nodes[0]
+        session = old_cluster.open_session()
+        create_keyspace(session, "drivers")
+        session.execute("CREATE TYPE point (x bigint, w bigint)")
+        session.execute("CREATE TABLE t (k frozen<point> PRIMARY KEY, v int)")
+        with run_client("nodejs", node) as client:
+            for number in range(50):
+                assert client.run_command(f"point {number} UPDATE t SET v = 7 WHERE k = ?") == "ok"
+        assert select_rows(session, select) == []
+        upgrade_all_nodes(old_cluster)
+        wait_until(lambda: "deleted 50 partitions" in node.read_log(), "the keys are moved")
+        session = old_cluster.open_session()
+        assert select_rows(session, select) == [(7,)]
+        rows = select_rows(session, "SELECT k.x, v FROM drivers.t")
+        assert sorted(rows) == [(number, 7) for number in range(50)]
 
 
 def test_omitted_key_field_of_nodejs_is_null(

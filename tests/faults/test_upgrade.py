@@ -1,4 +1,4 @@
-"""Rolling upgrades from the earlier releases, under load and with stored data."""
+"""Upgrades from the earlier releases, under load and with stored data."""
 
 import signal
 from pathlib import Path
@@ -20,9 +20,15 @@ from harness.cluster import (
     run_widecore,
     wait_until,
 )
-from harness.known_issues import assert_promise, expect_failure
-from harness.load import create_records_table, write_records
-from harness.releases import run_release_cluster, use_release
+from harness.known_issues import assert_promise
+from harness.load import create_records_table, find_wrong_keys, write_records
+from harness.releases import (
+    PREVIOUS_RELEASE,
+    run_release_cluster,
+    upgrade_all_nodes,
+    use_release,
+    wait_until_upgraded,
+)
 
 SMALL_CLUSTER = ClusterOptions(3, 1, "128M")
 
@@ -43,9 +49,10 @@ def is_refused(session: Session, statement: str) -> bool:
 
 
 @pytest.mark.usefixtures("private_namespaces")
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
-def test_rolling_upgrade_keeps_every_write(version: str, tmp_path: Path) -> None:
-    with run_release_cluster(version, tmp_path, ClusterOptions(memory_per_core="128M")) as cluster:
+def test_rolling_upgrade_keeps_every_write(tmp_path: Path) -> None:
+    with run_release_cluster(
+        PREVIOUS_RELEASE, tmp_path, ClusterOptions(memory_per_core="128M")
+    ) as cluster:
         scenario = Scenario(cluster)
         with scenario.workload:
             scenario.wait_for_progress()
@@ -58,30 +65,78 @@ def test_rolling_upgrade_keeps_every_write(version: str, tmp_path: Path) -> None
                 scenario.wait_for_progress(scenario.get_other_nodes(node))
                 cluster.start_node(node)
                 scenario.wait_for_progress()
+            wait_until_upgraded(cluster)
+            scenario.wait_for_progress()
         scenario.check_final_state()
 
 
 @pytest.mark.usefixtures("private_namespaces")
-def test_upgraded_nodes_take_the_time_from_old_peers(tmp_path: Path) -> None:
-    options = ClusterOptions(cores_per_node=1, settings={"purge_margin_s": 2})
-    with run_release_cluster("0.1.0", tmp_path, options) as cluster:
-        session = cluster.open_session()
-        create_keyspace(session, "ks")
-        session.execute("CREATE TABLE t (k int PRIMARY KEY)")
-        cluster.close_sessions()
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_rolling_upgrade_serves_beside_a_dead_node(node_count: int, tmp_path: Path) -> None:
+    options = ClusterOptions(node_count, 1, "128M")
+    with run_release_cluster(PREVIOUS_RELEASE, tmp_path, options) as cluster:
+        *live_nodes, dead_node = cluster.nodes
+        scenario = Scenario(cluster)
+        with scenario.workload:
+            scenario.wait_for_progress()
+            scenario.wait_until_healthy()
+            dead_node.kill_process()
+            for node in live_nodes:
+                scenario.wait_until_marked_down(node, [dead_node])
+            for node in live_nodes:
+                upgrade_node(cluster, node)
+                node.wait_until_recovered()
+                scenario.wait_for_progress(live_nodes)
+            assert scenario.read_all_at_quorum(live_nodes[0]) == 1
+            cluster.start_node(dead_node)
+            wait_until_upgraded(cluster)
+            scenario.wait_for_progress()
+        scenario.wait_until_healthy()
+        assert scenario.read_all_at_quorum(dead_node) == 1
+        scenario.check_history()
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", PREVIOUS_RELEASE])
+def test_data_and_snapshots_open_after_a_stop_of_all_nodes(version: str, tmp_path: Path) -> None:
+    with run_release_cluster(version, tmp_path, ClusterOptions(memory_per_core="128M")) as cluster:
+        session = create_records_table(cluster.open_session())
+        write_records(session, range(100))
+        session.execute("DELETE FROM records WHERE key = 1")
         for node in cluster.nodes:
             node.wait_until_recovered()
-
-        def get_horizon_age() -> float:
-            return cluster.nodes[0].sum_metric("widecore_purge_horizon_age_seconds")
-
-        # In 0.1.0 only a repair advances the purge fence, the last time that a node has saved.
-        cluster.nodes[0].run_admin_command("repair")
-        wait_until(lambda: get_horizon_age() > 25, "the fence is old")
+            node.run_admin_command("snapshot", "--name=backup")
+            node.run_admin_command("flush")
+        write_records(session, range(100, 200))
+        session.execute("DELETE FROM records WHERE key = 2")
+        upgrade_all_nodes(cluster)
         for node in cluster.nodes:
-            cluster.stop_node_safely(node)
-            cluster.start_node(node)
-        wait_until(lambda: get_horizon_age() < 20, "the horizon is current")
+            node.wait_until_recovered()
+        session = cluster.open_session()
+        session.set_keyspace("ks")
+        assert find_wrong_keys(session, range(200)) == [1, 2]
+        session.execute("TRUNCATE records")
+        for node in cluster.nodes:
+            node.run_admin_command("restore", "--name=backup")
+        assert find_wrong_keys(session, range(101)) == [1, 100]
+
+
+def test_node_of_an_unsupported_release_is_told_how_to_upgrade(tmp_path: Path) -> None:
+    with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
+        *upgraded_nodes, old_node = cluster.nodes
+        write_records(create_records_table(cluster.open_session()), range(10))
+        cluster.close_sessions()
+        for node in upgraded_nodes:
+            upgrade_node(cluster, node)
+        wait_until(
+            lambda: "upgrade them together" in old_node.read_log(), "the old node is refused"
+        )
+        upgrade_node(cluster, old_node)
+        wait_until_upgraded(cluster)
+        for node in cluster.nodes:
+            node.wait_until_recovered()
+        session = cluster.open_session()
+        session.set_keyspace("ks")
+        assert find_wrong_keys(session, range(10)) == []
 
 
 def set_clock_offset(offset_path: Path, seconds: int, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -95,11 +150,10 @@ def set_clock_offset(offset_path: Path, seconds: int, monkeypatch: pytest.Monkey
 
 
 @pytest.mark.usefixtures("private_namespaces")
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
 def test_old_peers_outvote_the_fast_clock_of_an_upgraded_node(
-    version: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    with run_release_cluster(version, tmp_path / "cluster", SMALL_CLUSTER) as cluster:
+    with run_release_cluster(PREVIOUS_RELEASE, tmp_path / "cluster", SMALL_CLUSTER) as cluster:
         node = cluster.nodes[0]
         session = cluster.open_session(node)
         create_keyspace(session, "ks")
@@ -122,8 +176,7 @@ def test_old_peers_outvote_the_fast_clock_of_an_upgraded_node(
 
 @pytest.mark.usefixtures("private_namespaces")
 def test_upgraded_node_reads_the_clocks_of_distant_old_peers(tmp_path: Path) -> None:
-    """An old peer takes three round trips of 200 ms, and a clock query has 500 ms."""
-    with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
+    with run_release_cluster(PREVIOUS_RELEASE, tmp_path, SMALL_CLUSTER) as cluster:
         node, *peers = cluster.nodes
         session = cluster.open_session(node)
         create_keyspace(session, "ks")
@@ -141,7 +194,7 @@ def test_upgraded_node_reads_the_clocks_of_distant_old_peers(tmp_path: Path) -> 
 
 
 def test_old_witness_that_has_restarted_verifies_no_disk(tmp_path: Path) -> None:
-    with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
+    with run_release_cluster(PREVIOUS_RELEASE, tmp_path, SMALL_CLUSTER) as cluster:
         upgraded_node, old_node, dead_node = cluster.nodes
         create_records_table(cluster.open_session())
         cluster.close_sessions()
@@ -150,7 +203,7 @@ def test_old_witness_that_has_restarted_verifies_no_disk(tmp_path: Path) -> None
         upgraded_node.wait_until_recovered()
         for node in (upgraded_node, old_node):
             node.kill_process()
-        with use_release("0.2.0"):
+        with use_release(PREVIOUS_RELEASE):
             cluster.start_node(old_node)
         cluster.start_node(upgraded_node)
         # The old node serves once it has heard the upgraded one.
@@ -169,7 +222,7 @@ def test_corrected_clocks_of_old_peers_stop_no_write(
 ) -> None:
     offset_path = tmp_path / "clock_offset"
     set_clock_offset(offset_path, -3600, monkeypatch)
-    with run_release_cluster("0.2.0", tmp_path / "cluster", SMALL_CLUSTER) as cluster:
+    with run_release_cluster(PREVIOUS_RELEASE, tmp_path / "cluster", SMALL_CLUSTER) as cluster:
         node = cluster.nodes[0]
         session = cluster.open_session(node)
         create_keyspace(session, "ks")
@@ -190,57 +243,6 @@ def test_corrected_clocks_of_old_peers_stop_no_write(
         session = cluster.open_session(node)
         session.execute("INSERT INTO ks.t (k) VALUES (1)")
         assert session.execute("SELECT k FROM ks.t").one().k == 1
-
-
-def test_alter_through_an_earlier_release_holds_no_table(tmp_path: Path) -> None:
-    with run_release_cluster("0.2.0", tmp_path, SMALL_CLUSTER) as cluster:
-        upgraded_node, old_node, stopped_node = cluster.nodes
-        old_session = create_records_table(cluster.open_session(old_node))
-        upgrade_node(cluster, upgraded_node)
-        cluster.stop_node_safely(stopped_node)
-        old_session.cluster.max_schema_agreement_wait = 0
-        old_session.execute("ALTER TABLE records WITH default_time_to_live = 86400")
-        wait_until(
-            lambda: "applied schema change 3" in upgraded_node.read_log(), "the ALTER arrives"
-        )
-        session = cluster.open_session(upgraded_node)
-        session.set_keyspace("ks")
-        write_records(session, range(10))
-        assert len(list(session.execute("SELECT * FROM records"))) == 10
-
-
-@expect_failure("0.1.0 does not refuse the statements that are unsafe in a mixed cluster")
-def test_first_release_refuses_a_drop_in_a_mixed_cluster(tmp_path: Path) -> None:
-    with run_release_cluster("0.1.0", tmp_path, SMALL_CLUSTER) as cluster:
-        upgraded_node, old_node, _ = cluster.nodes
-        old_session = create_records_table(cluster.open_session(old_node))
-        upgrade_node(cluster, upgraded_node)
-        with pytest.raises(InvalidRequest, match="refused until all nodes have been upgraded"):
-            cluster.open_session(upgraded_node).execute("DROP TABLE ks.records")
-        assert_promise(is_refused(old_session, "DROP TABLE records"), "the DROP was executed")
-
-
-def test_quorum_recovery_requests_the_upgrade_of_an_old_member(tmp_path: Path) -> None:
-    with run_release_cluster("0.2.0", tmp_path, ClusterOptions(5, 1, "128M")) as cluster:
-        upgraded_node, old_node, *lost_nodes = cluster.nodes
-        upgrade_node(cluster, upgraded_node)
-        wait_until(
-            lambda: upgraded_node.sum_metric("widecore_metadata_group_complete") == 1,
-            "all nodes are voters",
-        )
-        for node in lost_nodes:
-            node.send_signal(signal.SIGKILL)
-        addresses = ",".join(node.address for node in lost_nodes)
-        command = ["admin", "--host", upgraded_node.address, "recover-metadata-quorum"]
-        command += ["--lost-nodes", addresses]
-        wait_until(
-            lambda: "upgrade it" in run_widecore(*command, check=False).stderr,
-            "the recovery requests an upgrade",
-        )
-        upgrade_node(cluster, old_node)
-        wait_until(
-            lambda: run_widecore(*command, check=False).returncode == 0, "the recovery succeeds"
-        )
 
 
 def test_erasure_reports_a_dropped_column_in_a_snapshot_of_the_first_release(
@@ -274,7 +276,12 @@ def test_column_dropped_before_the_upgrade_needs_all_replicas_to_be_added(tmp_pa
         session.execute("ALTER TABLE records DROP value")
         for node in cluster.nodes[:2]:
             upgrade_node(cluster, node)
+        cluster.nodes[0].run_admin_command("confirm-disks")
         session = cluster.open_session(cluster.nodes[0])
+        wait_until(
+            lambda: not is_refused(session, "ALTER TABLE ks.records ADD other blob"),
+            "there is a metadata quorum",
+        )
         assert_promise(
             is_refused(session, "ALTER TABLE ks.records ADD value blob"),
             "the column was added while a replica lacks its DROP",

@@ -14,9 +14,9 @@ from faults.injection import (
 )
 from faults.test_upgrade import set_clock_offset
 from harness.cluster import ClusterOptions, LocalCluster, select_rows, wait_until
-from harness.known_issues import assert_promise, expect_failure
+from harness.known_issues import assert_promise
 from harness.load import create_records_table
-from harness.releases import run_release_cluster, use_release
+from harness.releases import PREVIOUS_RELEASE, run_release_cluster, use_release
 
 COPY_AGE_SECONDS = 3600
 
@@ -33,16 +33,13 @@ def advance_purge_horizon(cluster: LocalCluster) -> None:
 
 
 @pytest.mark.usefixtures("private_namespaces")
-@pytest.mark.parametrize(
-    "peer_offset_seconds",
-    [0, pytest.param(-600, marks=expect_failure("the peer reports a time before its purge fence"))],
-)
+@pytest.mark.parametrize("peer_offset_seconds", [0, -600])
 def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
     peer_offset_seconds: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     set_clock_offset(tmp_path / "clock_offset", -COPY_AGE_SECONDS, monkeypatch)
     options = ClusterOptions(3, 1, "128M", settings={"purge_margin_s": 4, "repair_interval_s": 0})
-    with run_release_cluster("0.2.0", tmp_path / "cluster", options) as cluster:
+    with run_release_cluster(PREVIOUS_RELEASE, tmp_path / "cluster", options) as cluster:
         node, witness, down_node = cluster.nodes
         create_records_table(cluster.open_session())
         cluster.close_sessions()
@@ -51,7 +48,7 @@ def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
         for member in cluster.nodes:
             member.kill_process()
         set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
-        with use_release("0.2.0"):
+        with use_release(PREVIOUS_RELEASE):
             cluster.start_all_nodes()
         advance_purge_horizon(cluster)
 
@@ -64,7 +61,7 @@ def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
         down_node.kill_process()
         if peer_offset_seconds:
             witness.kill_process()
-            with monkeypatch.context() as patch, use_release("0.2.0"):
+            with monkeypatch.context() as patch, use_release(PREVIOUS_RELEASE):
                 set_clock_offset(tmp_path / "peer_offset", peer_offset_seconds, patch)
                 cluster.start_node(witness)
                 witness.wait_until_recovered()
@@ -82,7 +79,7 @@ def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
             insert = "INSERT INTO ks.records (key, value) VALUES (1, 'new')"
             session.execute(SimpleStatement(insert, consistency_level=ConsistencyLevel.ONE))
         cluster.close_sessions()
-        with use_release("0.2.0"):
+        with use_release(PREVIOUS_RELEASE):
             cluster.start_node(down_node)
         for member in cluster.nodes:
             member.wait_until_recovered()

@@ -96,7 +96,7 @@ class StatementRunner {
 
   Result<> run_modification(const ModificationPlan& plan, EvaluationContext& context) {
     ListSegmentGenerator list_segments(clock_.issue_timestamp(kNowMicroseconds));
-    BoundModification modification(plan, context, list_segments, /*marks_list_assignments=*/true);
+    BoundModification modification(plan, context, list_segments);
     RETURN_IF_ERROR(modification.bind_values(clock_.issue_timestamp(kNowMicroseconds)));
     ASSIGN_OR_RETURN(const Bytes mutation, modification.encode_partition(1_MiB, partition_));
     WIDECORE_ASSERT(validate_partition(mutation));

@@ -7,7 +7,10 @@ from pathlib import Path
 import pytest
 
 from harness import cluster as cluster_module
-from harness.cluster import REPOSITORY_ROOT, ClusterOptions, LocalCluster, run_cluster
+from harness.cluster import REPOSITORY_ROOT, ClusterOptions, LocalCluster, run_cluster, wait_until
+
+PREVIOUS_RELEASE = "0.3.0"
+LATEST_FEATURE_LEVEL = 5
 
 
 @contextmanager
@@ -30,3 +33,18 @@ def run_release_cluster(
         with use_release(version):
             cluster = stack.enter_context(run_cluster(directory, options))
         yield cluster
+
+
+def upgrade_all_nodes(cluster: LocalCluster) -> None:
+    """Stops all nodes, starts them with this version, and waits for the end of the upgrade."""
+    cluster.close_sessions()
+    cluster.run_cluster_command("stop")
+    cluster.start_all_nodes()
+    wait_until_upgraded(cluster)
+
+
+def wait_until_upgraded(cluster: LocalCluster) -> None:
+    def get_min_level() -> float:
+        return min(node.sum_metric("widecore_feature_level") for node in cluster.nodes)
+
+    wait_until(lambda: get_min_level() == LATEST_FEATURE_LEVEL, "the feature level has risen")

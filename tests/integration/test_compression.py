@@ -17,7 +17,7 @@ from harness.cluster import (
     select_rows,
     wait_until,
 )
-from harness.releases import run_release_cluster
+from harness.releases import run_release_cluster, upgrade_all_nodes
 
 ROW_COUNT = 300
 WORDS = [f"category:{random.Random(index).getrandbits(24)}" for index in range(100)]
@@ -97,16 +97,13 @@ def test_compressed_table_survives_a_restart_with_other_cores_and_a_drop(
     check_texts(session)
 
 
-def test_compression_starts_after_the_last_upgrade(tmp_path: Path) -> None:
+def test_compression_starts_after_an_upgrade_from_the_first_release(tmp_path: Path) -> None:
     with ExitStack() as stack:
         cluster = stack.enter_context(run_release_cluster("0.1.0", tmp_path, ClusterOptions()))
         session = write_texts(cluster)
         first_node = cluster.nodes[0]
-        for node in cluster.nodes:
-            assert measure_compacted_size(first_node) > TEXT_BYTES
-            cluster.stop_node_safely(node)
-            cluster.start_node(node)
-            node.wait_until_recovered()
+        assert measure_compacted_size(first_node) > TEXT_BYTES
+        upgrade_all_nodes(cluster)
         wait_until(lambda: measure_compacted_size(first_node) < TEXT_BYTES / 2, "it is compressed")
         cluster.close_sessions()
         session = cluster.open_session()

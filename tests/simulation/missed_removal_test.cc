@@ -12,6 +12,7 @@
 #include "simulation/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "support/coroutine_test.h"
+#include "support/field_rename.h"
 
 // Requests through node 0, which misses a schema change.
 namespace widecore::simulation {
@@ -84,6 +85,12 @@ class MissedRemovalTest : public testing::Test, protected ClusterFixture {
   }
   Result<ByteBuffer> execute_query(size_t node, std::string_view text,
                                    ConsistencyLevel consistency = ConsistencyLevel::quorum) {
+    if (is_field_rename(text)) {
+      RETURN_IF_ERROR(simulation.run_task(cluster.get_machine(node), [&] {
+        return propose_field_rename(*cluster.get_first_core(node).cluster, text, "simulation");
+      }));
+      return ByteBuffer();
+    }
     return simulation.run_task(client, [&] { return send_query(node, text, consistency); }).message;
   }
 
@@ -93,7 +100,8 @@ class MissedRemovalTest : public testing::Test, protected ClusterFixture {
     cluster.isolate_node(0);
     // A change that needs all replicas is committed only before node 0 is marked down.
     if (needs_all_replicas(changes[0])) {
-      EXPECT_EQ(get_error_code(execute_query(1, changes[0])), kAlterTimeoutCode);
+      EXPECT_EQ(get_error_code(execute_query(1, changes[0])),
+                is_field_rename(changes[0]) ? ErrorCode::timeout : kAlterTimeoutCode);
       changes = changes.subspan(1);
     }
     simulation.run_for(10s);
@@ -417,7 +425,7 @@ TEST_F(MissedRemovalTest, OldNameOfAnUnconfirmedRenameIsNotCreatedAgain) {
   ASSERT_OK(execute_query(1, "ALTER TABLE simulation.t ADD scores u"));
   cluster.isolate_node(0);
   ASSERT_EQ(get_error_code(execute_query(1, "ALTER TYPE simulation.u RENAME score TO old_score")),
-            kAlterTimeoutCode);
+            ErrorCode::timeout);
   EXPECT_EQ(get_error_code(execute_query(1, "ALTER TYPE simulation.u ADD score int")),
             ErrorCode::unavailable);
   EXPECT_OK(execute_query(1, "ALTER TYPE simulation.u ADD other int"));

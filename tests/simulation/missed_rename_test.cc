@@ -5,6 +5,7 @@
 #include "cql/statement_id.h"
 #include "server/node.h"
 #include "support/coroutine_test.h"
+#include "support/field_rename.h"
 
 namespace widecore::simulation {
 namespace {
@@ -60,8 +61,10 @@ class MissedRenameTest : public testing::Test {
     simulation_.run_for(10s);
   }
   void rename_field() {
-    ASSERT_OK(send_request(
-        0, protocol::QueryRequest{"ALTER TYPE ks.point RENAME old_name TO new_name", {}}));
+    ASSERT_OK(simulation_.run_task(*machines_[0], [&] {
+      return propose_field_rename(*nodes_[0]->get_services().cluster,
+                                  "ALTER TYPE point RENAME old_name TO new_name", "ks");
+    }));
   }
 
   Simulation simulation_{1};

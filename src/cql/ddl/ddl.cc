@@ -1,6 +1,28 @@
 #include "cql/ddl/ddl.h"
 
 namespace widecore::cql {
+namespace {
+
+// A driver encodes a field that the application's object lacks as null, so a program that still
+// has the old name would erase the field. The metadata log applies such renames of 0.3.0.
+Result<> check_renamed_type_is_unused(const Schema& schema, const SchemaChange& change) {
+  const auto* alteration = std::get_if<AlterType>(&change);
+  if (alteration == nullptr || alteration->renamed_fields.empty()) return {};
+  ASSIGN_OR_RETURN(const Schema new_schema, apply_schema_change(schema, change));
+  const auto& [keyspace_name, type_name] = alteration->target;
+  const KeyspaceSchema& keyspace = *schema.find_keyspace(keyspace_name);
+  if (keyspace.user_types == new_schema.find_keyspace(keyspace_name)->user_types) return {};
+  for (const auto& [table_name, table] : keyspace.tables) {
+    if (!has_user_type(*table, type_name)) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      "cannot rename a field of type {}.{} while table {} uses it, because clients "
+                      "with the old name would store null; add a field with the new name instead",
+                      keyspace_name, type_name, table_name);
+  }
+  return {};
+}
+
+}  // namespace
 
 Task<Result<SchemaStatementResult>> execute_schema_statement(
     cluster::ClusterService& cluster, SchemaStatement statement, std::string current_keyspace,
@@ -16,8 +38,11 @@ Task<Result<SchemaStatementResult>> execute_schema_statement(
   CO_ASSIGN_OR_RETURN(SchemaPlan plan,
                       plan_schema_statement(std::move(statement), current_keyspace, node_counts,
                                             cluster.get_metadata()->get_schema()));
-  Result<void> outcome =
-      co_await cluster.change_schema(plan.change, std::move(precondition), origin);
+  const auto check_schema = [&](const Schema& schema) -> Result<> {
+    if (precondition) RETURN_IF_ERROR(precondition(schema));
+    return check_renamed_type_is_unused(schema, plan.change);
+  };
+  Result<void> outcome = co_await cluster.change_schema(plan.change, check_schema, origin);
   co_return complete_schema_plan(std::move(plan), std::move(outcome));
 }
 

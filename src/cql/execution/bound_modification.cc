@@ -119,7 +119,7 @@ Result<> BoundModification::append_rows(ByteBuffer& output, size_t max_bytes,
     const Bytes position(position_bytes.data(), position_bytes.size());
     current.advance_past(prefix);
     const bool is_stored = current.is_valid() && current.get_position() == position;
-    CellCollector collector(times_, context_.arena, marks_list_assignments_);
+    CellCollector collector(times_, context_.arena, /*marks_list_assignments=*/true);
     RETURN_IF_ERROR(collector.apply_operations(
         plan_.regular_operations, is_stored ? current.get_row().get_cells() : CellCursor({}),
         context_, list_segments_));
@@ -142,7 +142,7 @@ Result<Bytes> BoundModification::encode_partition(size_t max_bytes, Bytes curren
     append_header(output,
                   {plan_.scope == Scope::partition_deletion ? times_.tombstone : Tombstone()});
   } else {
-    CellCollector collector(times_, context_.arena, marks_list_assignments_);
+    CellCollector collector(times_, context_.arena, /*marks_list_assignments=*/true);
     RETURN_IF_ERROR(collector.apply_operations(
         plan_.static_operations, CellCursor(stored.header.static_cells), context_, list_segments_));
     append_header(output, {}, collector.get_cells());

@@ -13,11 +13,8 @@ class BoundModification {
  public:
   // All arguments must outlive this object.
   BoundModification(const ModificationPlan& plan, EvaluationContext& context,
-                    ListSegmentGenerator& list_segments, bool marks_list_assignments)
-      : plan_(plan),
-        context_(context),
-        list_segments_(list_segments),
-        marks_list_assignments_(marks_list_assignments) {}
+                    ListSegmentGenerator& list_segments)
+      : plan_(plan), context_(context), list_segments_(list_segments) {}
 
   // Must be called first.
   Result<> bind_values(Timestamp timestamp);
@@ -41,7 +38,6 @@ class BoundModification {
   const ModificationPlan& plan_;
   EvaluationContext& context_;
   ListSegmentGenerator& list_segments_;
-  const bool marks_list_assignments_;
   std::vector<Value> json_inputs_;
   WriteTimes times_;
   BytesList keys_;

@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "cql/execution/execution_services.h"
 #include "cql/term/functions.h"
-#include "cql/value/number.h"
 #include "model/merge.h"
 #include "model/partition_format.h"
 #include "model/partition_transform.h"
@@ -29,14 +27,14 @@ ByteBuffer merge_two_partitions(Bytes first, Bytes second) {
 
 }  // namespace
 
-Result<LegacyKeys> evaluate_legacy_keys(const Restrictions& restrictions,
+Result<LegacyKeys> evaluate_legacy_keys(const TableSchema& table, const Restrictions& restrictions,
                                         std::span<const Bytes> keys, const BoundValues& values,
                                         EvaluationContext context) {
   const auto has_generated_value = [](const Condition& condition) {
     return std::ranges::any_of(condition.values, generates_uuid);
   };
   LegacyKeys legacy_keys;
-  if (values.get_legacy_values().empty() ||
+  if (values.get_legacy_values().empty() || !are_legacy_keys_read(table.legacy_key_stage) ||
       std::ranges::any_of(restrictions.partition_key, has_generated_value)) {
     return legacy_keys;
   }
@@ -81,33 +79,20 @@ ByteBuffer remove_hidden_items(Bytes mutation, Bytes dead_partition, WallSeconds
       select_by_liveness(mutation, false, now));
 }
 
-Task<Result<TokenRange>> resolve_token_range(TableId table_id, const Restrictions& restrictions,
-                                             const BoundValues& values, EvaluationContext context,
-                                             ScanFunction scan_partitions,
-                                             ReadFunction read_partition) {
-  EvaluationContext legacy_context = context;
-  legacy_context.bound_values = values.get_legacy_values();
-  ScanCommand command{.table_id = table_id, .row_limit = 1, .now = get_statement_time(context)};
-  TokenRange range;
-  for (const Condition& bound : restrictions.token_bounds) {
-    CO_ASSIGN_OR_RETURN(const Bytes legacy_token,
-                        evaluate_required_term(bound.values[0], legacy_context, "token"));
-    if (legacy_token.empty()) co_return make_invalid_error("invalid empty value for token");
-    command.first_token = command.last_token = decode_integer(legacy_token);
-    CO_ASSIGN_OR_RETURN(const ScanResult scan, co_await scan_partitions(command));
-    bool has_rows = false;
-    for (const ScannedPartition& partition : scan.partitions) {
-      const PartitionKey key{table_id, partition.token, partition.key};
-      CO_ASSIGN_OR_RETURN(
-          has_rows, co_await check_has_rows(key, partition.result, command.now, read_partition));
-      if (has_rows) break;
-    }
-    const Restrictions one_bound{.token_bounds = {bound}};
-    CO_ASSIGN_OR_RETURN(const TokenRange part,
-                        evaluate_token_range(one_bound, has_rows ? legacy_context : context));
-    range = {std::max(range.first, part.first), std::min(range.last, part.last)};
-  }
-  co_return range;
+Task<Result<bool>> check_is_obsolete(const TableSchema& table, const ScannedPartition& partition,
+                                     WallSeconds now, ReadFunction read_partition) {
+  if (!normalize_legacy_key(table, partition.key)) co_return false;
+  if (!are_legacy_keys_read(table.legacy_key_stage)) co_return true;
+  const PartitionKey key{table.table_id, partition.token, partition.key};
+  CO_ASSIGN_OR_RETURN(const bool has_rows, co_await check_has_rows(key, partition.result, now,
+                                                                   std::move(read_partition)));
+  if (!has_rows) co_return true;
+  // The normalized key has another token, and may have other versions of the same rows.
+  co_return make_error(
+      ErrorCode::not_ready,
+      "table {}.{} cannot be scanned until the upgrade has moved its partition "
+      "keys with omitted fields, which needs all nodes; see `widecore admin status`",
+      table.keyspace, table.name);
 }
 
 }  // namespace widecore::cql

@@ -455,7 +455,8 @@ Result<> PageBuilder::finish_page(bool has_more_partitions) {
        .boundary = is_partition_finished_ ? Bytes() : boundary_.view(),
        .has_partition_rows = has_partition_rows_,
        .remaining_partition_limit = remaining_partition_limit_,
-       .remaining_limit = options_.limit - (options_.limit == kNoRowLimit ? 0 : row_count_)});
+       .remaining_limit = options_.limit - (options_.limit == kNoRowLimit ? 0 : row_count_),
+       .legacy_key_stage = plan_.table->legacy_key_stage});
   ByteBuffer page;
   plan_.metadata.append_rows_prefix(page, options_.skips_metadata, paging_state);
   page.append(output_.view().substr(rows_offset_ - sizeof(int32_t)));

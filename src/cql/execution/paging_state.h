@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "model/legacy_keys.h"
 #include "model/read_command.h"
 #include "model/schema.h"
 
@@ -15,8 +16,9 @@ struct PagingState {
   bool has_partition_rows = false;
   uint32_t remaining_partition_limit = kNoRowLimit;
   uint32_t remaining_limit = kNoRowLimit;
+  LegacyKeyStage legacy_key_stage = LegacyKeyStage::stored;
   WIDECORE_FIELDS(partition_key, is_partition_finished, boundary, has_partition_rows,
-                  remaining_partition_limit, remaining_limit)
+                  remaining_partition_limit, remaining_limit, legacy_key_stage)
 };
 
 ByteBuffer encode_paging_state(const PagingState& state);

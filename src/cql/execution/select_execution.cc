@@ -89,8 +89,8 @@ Result<> SelectExecution::bind_keys() {
   const Restrictions& restrictions = plan_.restrictions;
   if (!is_scan()) {
     ASSIGN_OR_RETURN(keys_, evaluate_partition_keys(restrictions, context_));
-    ASSIGN_OR_RETURN(legacy_keys_,
-                     evaluate_legacy_keys(restrictions, keys_, bound_values_, context_));
+    ASSIGN_OR_RETURN(legacy_keys_, evaluate_legacy_keys(*plan_.table, restrictions, keys_,
+                                                        bound_values_, context_));
   }
   if (!restrictions.token_bounds.empty()) {
     ASSIGN_OR_RETURN(token_range_, evaluate_token_range(restrictions, context_));
@@ -138,9 +138,15 @@ Result<> SelectExecution::bind_page_options(const protocol::QueryParameters& par
   if (!parameters.paging_state.empty()) {
     ASSIGN_OR_RETURN(paging_state_, decode_paging_state(parameters.paging_state, *plan_.table));
     const Bytes key = paging_state_->partition_key;
-    if (is_scan() ? !may_have_legacy_bounds() && !token_range_.contains(compute_token(key))
+    if (is_scan() ? !token_range_.contains(compute_token(key))
                   : std::ranges::count(keys_, key) == 0) {
       return make_paging_state_error();
+    }
+    if (is_scan() && have_legacy_keys_moved(plan_.table->legacy_key_stage) &&
+        are_legacy_keys_read(paging_state_->legacy_key_stage)) {
+      return make_invalid_error(
+          "an upgrade has moved partitions of this table since the previous page; restart the "
+          "scan");
     }
     page_options_.limit = std::min(page_options_.limit, paging_state_->remaining_limit);
   }
@@ -219,24 +225,6 @@ Task<Result<ReadResult>> SelectExecution::read_with_legacy_key(
                                            std::array{&legacy, &current});
 }
 
-bool SelectExecution::may_have_legacy_bounds() const {
-  return is_scan() && !bound_values_.get_legacy_values().empty();
-}
-
-Task<Result<>> SelectExecution::resolve_legacy_bounds() {
-  const auto read_remainder = [this](const ReadCommand& read_command) {
-    return services_.coordinator.read(*replica_map, read_command, options);
-  };
-  CO_ASSIGN_OR_RETURN(
-      token_range_, co_await resolve_token_range(
-                        plan_.table->table_id, plan_.restrictions, bound_values_, context_,
-                        std::bind_front(&SelectExecution::scan_partitions, this), read_remainder));
-  if (paging_state_ && !token_range_.contains(compute_token(paging_state_->partition_key))) {
-    co_return make_paging_state_error();
-  }
-  co_return Result<>();
-}
-
 Task<Result<ScanResult>> SelectExecution::scan_partitions(const ScanCommand& scan_command) {
   if (system_table_) return make_ready_task(system_table_->scan_partitions(scan_command));
   response_.trace.table_id = scan_command.table_id;
@@ -261,7 +249,6 @@ Task<Result<>> SelectExecution::read_page() {
     prepare_single_read();
     co_return co_await await_single_partition(read_partition(command, response_.trace));
   }
-  if (may_have_legacy_bounds()) CO_RETURN_IF_ERROR(co_await resolve_legacy_bounds());
   begin_page();
   co_return co_await finish_or_restart_page(co_await read_all_partitions());
 }
@@ -589,6 +576,10 @@ Task<Result<>> SelectExecution::scan_token_range() {
     scan_command.first_token = compute_token(scan_command.after_key);
   }
   has_more_partitions_ = scan_command.first_token <= scan_command.last_token;
+  const bool may_have_legacy_keys = get_legacy_key_stage(*plan_.table) != LegacyKeyStage::absent;
+  const auto read_remainder = [this](const ReadCommand& part) {
+    return services_.coordinator.read(*replica_map, part, options);
+  };
   ScanResult result;  // The next command points into it.
   while (has_more_partitions_ && !page_->is_page_complete()) {
     scan_command.slice = page_->get_slice(ranges_);
@@ -610,7 +601,13 @@ Task<Result<>> SelectExecution::scan_token_range() {
         break;
       }
       // An empty key only marks the token at which the next scan starts.
-      if (!partition.key.empty()) {
+      bool is_omitted = partition.key.empty();
+      if (may_have_legacy_keys && !is_omitted) {
+        CO_ASSIGN_OR_RETURN(
+            is_omitted,
+            co_await check_is_obsolete(*plan_.table, partition, scan_command.now, read_remainder));
+      }
+      if (!is_omitted) {
         scanned_key_.assign(partition.key);
         const Slice slice = page_->get_slice(ranges_);
         // Continuing a partition that the scan's totals have cut could show a part of a batch.

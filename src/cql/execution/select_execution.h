@@ -61,9 +61,6 @@ class SelectExecution final : private replication::BatchedRead {
   // Errors: conflict, if `read_options.view` is lost.
   Task<Result<ReadResult>> read_from_replicas(const ReadCommand& read_command,
                                               replication::RequestOptions read_options);
-  // If so, `token_range_` is valid only after resolve_legacy_bounds().
-  bool may_have_legacy_bounds() const;
-  Task<Result<>> resolve_legacy_bounds();
   Task<Result<ScanResult>> scan_partitions(const ScanCommand& scan_command);
 
   // The steps of a single partition.

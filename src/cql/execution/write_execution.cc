@@ -15,9 +15,6 @@
 namespace widecore::cql {
 namespace {
 
-// Earlier releases merge lists without regard to assignment markers, so replicas would differ.
-constexpr uint16_t kAssignmentMarkerFeatureLevel = 2;
-
 // Returns the wall clock's offset at the assignment of `timestamp`, if the clock has stepped since.
 std::optional<Duration> find_outdated_wall_offset(Timestamp timestamp, ArrivalInterval arrival) {
   // Without a step, an assigned timestamp is at most this far from the arrival time.
@@ -85,11 +82,8 @@ class WriteSet {
   Result<std::optional<Timestamp>> apply_using_clause(const UsingPlan& using_plan);
   // Errors: overloaded: `time_` is too imprecise to give the write a timestamp or an expiry.
   Result<> check_time_precision() const;
-  uint16_t get_feature_level() const {
-    return services_.cluster.get_metadata()->get_schema().feature_level;
-  }
   BoundModification make_modification(const ModificationPlan& plan) {
-    return {plan, context_, list_segments_, get_feature_level() >= kAssignmentMarkerFeatureLevel};
+    return {plan, context_, list_segments_};
   }
   Result<> bind_modification(const ModificationPlan& plan, BoundModification& modification) {
     RETURN_IF_ERROR(clock_status_);
@@ -231,8 +225,9 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   ReadCommand command{.slice = {.ranges = modification.encode_read_ranges()},
                       .now = get_statement_time(context_)};
   const std::span<const Bytes> keys = modification.get_partition_keys();
-  CO_ASSIGN_OR_RETURN(const LegacyKeys legacy_keys,
-                      evaluate_legacy_keys(plan.restrictions, keys, bound_values_, context_));
+  CO_ASSIGN_OR_RETURN(
+      const LegacyKeys legacy_keys,
+      evaluate_legacy_keys(*plan.table, plan.restrictions, keys, bound_values_, context_));
   for (const Bytes key : keys) {
     CO_ASSIGN_OR_RETURN(
         const WriteTargets targets,
@@ -287,13 +282,12 @@ Task<Result<WriteSet::WriteTargets>> WriteSet::select_targets(const Modification
   const Bytes legacy_key = entry->second;
   // A read can miss rows, and a delayed write can go to either key.
   if (is_deletion(plan)) co_return WriteTargets{{key, legacy_key}};
-  // A coordinator of an earlier version reads only the legacy key.
-  if (get_feature_level() >= kNormalizedKeyFeatureLevel) {
-    CO_ASSIGN_OR_RETURN(
-        auto dead_legacy,
-        co_await read_dead_partition(replica_map, make_partition_key(plan, legacy_key), ranges));
-    if (dead_legacy) co_return WriteTargets{{key}, std::move(*dead_legacy)};
-  }
+  CO_ASSIGN_OR_RETURN(
+      auto dead_legacy,
+      co_await read_dead_partition(replica_map, make_partition_key(plan, legacy_key), ranges));
+  if (dead_legacy) co_return WriteTargets{{key}, std::move(*dead_legacy)};
+  if (plan.table->legacy_key_stage == LegacyKeyStage::copying)
+    co_return WriteTargets{{key, legacy_key}};
   CO_ASSIGN_OR_RETURN(
       const auto dead_normalized,
       co_await read_dead_partition(replica_map, make_partition_key(plan, key), ranges));

@@ -14,6 +14,7 @@
 #include "runtime/file.h"
 #include "runtime/unix_time.h"
 #include "server/backup/dropped_tables.h"
+#include "server/legacy_key_mover.h"
 #include "server/node.h"
 #include "storage/store.h"
 
@@ -119,6 +120,9 @@ Task<NodeHealth> assess_local_health(Node& node) {
     health.problems.push_back(fmt::format("has {} pending snapshots of dropped tables", count));
   }
   const cluster::ClusterService& cluster = *node.get_services().cluster;
+  if (std::optional<std::string> progress = node.get_legacy_key_mover().describe_progress()) {
+    health.problems.push_back(std::move(*progress));
+  }
   if (const std::optional<NodeId> witness = node.get_dropped_tables().find_awaited_witness()) {
     health.problems.push_back(fmt::format(
         "completes the snapshot of a dropped table once {} has checked its disk or is removed",

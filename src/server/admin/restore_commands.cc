@@ -42,7 +42,8 @@ Task<Result<Json>> describe_coverage(Node& node, const TableList& tables) {
                          {"missing_nodes", coverage.missing_nodes},
                          {"damaged_nodes", coverage.damaged_nodes},
                          {"partial_columns", coverage.partial_columns},
-                         {"outdated_snapshots", coverage.outdated_snapshots}});
+                         {"outdated_snapshots", coverage.outdated_snapshots},
+                         {"has_moved_keys", coverage.has_moved_keys}});
     }
   }
   co_return Json{{"is_complete", is_complete},
@@ -91,6 +92,11 @@ std::string format_table_coverage(const Json& entry) {
         "  It has every QUORUM write before {}, but may lack writes of lower "
         "consistency levels.\n",
         time);
+  }
+  if (entry.value("has_moved_keys", false)) {
+    text +=
+        "  An upgrade moved partition keys with omitted fields between these snapshots, so their "
+        "rows may be missing. Restore another backup.\n";
   }
   if (const Json outdated = entry.value("outdated_snapshots", Json::array()); !outdated.empty()) {
     text += format_names("  These snapshots may lack deletions that others had purged", outdated) +

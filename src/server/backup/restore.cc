@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
+#include "model/legacy_keys.h"
 #include "model/partition_transform.h"
 #include "replication/coordinator.h"
 #include "runtime/scheduling/backlog.h"
@@ -332,6 +333,10 @@ class FileRestorer {
       if (target.origin && target.origin->is_foreign_token(target.source->keyspace, key.token)) {
         continue;
       }
+      if (!are_legacy_keys_read(target.source->legacy_key_stage) &&
+          normalize_legacy_key(*target.source, partition.key)) {
+        continue;
+      }
       if (target.origin && !target.includes_damaged_spans &&
           target.origin->is_damaged_token(target.source->keyspace, key.token,
                                           target.source_replication_factor)) {
@@ -405,11 +410,14 @@ class FileRestorer {
     if (replica_map == nullptr) co_return check_target_is_unchanged(services_, *target.table);
     const WallSeconds now = get_wall_seconds();
     const ByteBuffer converted = target.converter.convert_partition(partition, now, min_expiry_);
-    co_return co_await services_.coordinator->write(
-        *replica_map, {key, converted},
-        {.consistency = ConsistencyLevel::all,
-         .deadline = get_monotonic_time() + kWriteTimeout,
-         .creation_time = now});
+    for (const std::string& current_key : list_current_keys(*target.table, key.bytes)) {
+      CO_RETURN_IF_ERROR(co_await services_.coordinator->write(
+          *replica_map, {{key.table_id, compute_token(current_key), current_key}, converted},
+          {.consistency = ConsistencyLevel::all,
+           .deadline = get_monotonic_time() + kWriteTimeout,
+           .creation_time = now}));
+    }
+    co_return Result<>();
   }
 
   CoreServices& services_;
@@ -436,7 +444,8 @@ RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTarge
                       .source_id = source_id,
                       .target_id = target.table->table_id,
                       .is_finished = is_finished,
-                      .next_source_column_id = target.source->next_column_id});
+                      .next_source_column_id = target.source->next_column_id,
+                      .source_legacy_key_stage = target.source->legacy_key_stage});
     for (const ColumnSchema& column : target.source->columns) {
       if (column.is_primary_key()) continue;
       const ColumnSchema* target_column = target.table->find_column(column.name);

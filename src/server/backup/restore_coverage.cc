@@ -135,6 +135,15 @@ std::vector<std::string> list_partial_columns(const std::map<NodeId, Contributio
   return {names.begin(), names.end()};
 }
 
+// A row that moved between two snapshots can be missing from both.
+bool have_keys_moved_between(const std::map<NodeId, Contribution>& restored) {
+  const auto get_stage = [](const auto& entry) {
+    return entry.second.table->source_legacy_key_stage;
+  };
+  return std::ranges::any_of(restored, are_legacy_keys_read, get_stage) &&
+         std::ranges::any_of(restored, have_legacy_keys_moved, get_stage);
+}
+
 // Whether `snapshot` may lack a tombstone of `span` that is dated `time` or later.
 bool may_have_purged(const Contribution& snapshot, TokenSpan span, int64_t time) {
   const auto grace = snapshot.origin->gc_grace_seconds.find(snapshot.table->source_id);
@@ -233,7 +242,9 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
   coverage.partial_columns = list_partial_columns(restored, target);
   coverage.outdated_snapshots = co_await list_outdated_snapshots(
       all_contributions, restored, coverage.backup_microseconds, target);
-  if (!coverage.partial_columns.empty() || !coverage.outdated_snapshots.empty()) {
+  coverage.has_moved_keys = have_keys_moved_between(restored);
+  if (coverage.has_moved_keys || !coverage.partial_columns.empty() ||
+      !coverage.outdated_snapshots.empty()) {
     coverage.state = State::incomplete;
   }
   const HoldersByFirstToken parts = co_await divide_ring(restored);

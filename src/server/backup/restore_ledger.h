@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "model/legacy_keys.h"
 #include "runtime/synchronization.h"
 #include "server/backup/snapshot_origin.h"
 
@@ -33,8 +34,9 @@ struct RestoredTable {
   // The PurgeState::get_permanent_losses() of the target that preceded the restore. From format
   // version 4 on.
   std::set<uint64_t> earlier_loss_ids;
+  LegacyKeyStage source_legacy_key_stage = LegacyKeyStage::stored;  // From format version 5 on.
   WIDECORE_FIELDS(source_keyspace, source_id, target_id, absent_columns, is_finished,
-                  source_columns, next_source_column_id, earlier_loss_ids)
+                  source_columns, next_source_column_id, earlier_loss_ids, source_legacy_key_stage)
 };
 
 // The tables that a node has begun to restore from one snapshot.

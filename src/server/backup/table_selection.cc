@@ -74,11 +74,13 @@ Result<> check_table_is_unchanged(const Schema& schema, const TableSchema& table
     return std::ranges::count(current->columns, column.id, &ColumnSchema::id) != 0;
   };
   if (current != nullptr && current->table_id == table.table_id &&
+      current->legacy_key_stage == table.legacy_key_stage &&
       std::ranges::all_of(table.columns, has_column)) {
     return {};
   }
   return make_error(ErrorCode::conflict,
-                    "table {} was dropped or truncated, or lost a column, during {}",
+                    "table {} was dropped or truncated, lost a column, or had its keys moved by an "
+                    "upgrade, during {}",
                     format_table_name(table), activity);
 }
 

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "support/field_rename.h"
 #include "unit/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -88,7 +89,10 @@ TEST_F(RestoreTest, ColumnsSurviveChangesOfTheirUserType) {
   EXPECT_EQ(select_rows("SELECT JSON * FROM ks.other WHERE k = 0 AND c = {a: 1}"),
             select_rows(kSelectAll));
 
-  execute_queries({"ALTER TYPE ks.u RENAME a TO b"});
+  ASSERT_OK(simulation_.run_task(cluster_.get_machine(0), [&] {
+    return propose_field_rename(*cluster_.get_first_core(0).cluster, "ALTER TYPE u RENAME a TO b",
+                                "ks");
+  }));
   const std::vector<std::string> expected_rows = select_rows(kSelectAll);
   ASSERT_THAT(expected_rows, ElementsAre(HasSubstr(R"("b": 3)")));
   execute_queries({"TRUNCATE ks.t"});

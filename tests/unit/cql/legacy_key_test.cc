@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "server/legacy_key_mover.h"
 #include "unit/cql/query_fixture.h"
 
 namespace widecore::cql {
@@ -15,6 +14,29 @@ class LegacyKeyTest : public QueryTest {
           "CREATE TABLE {} (k tuple<int, int>, c int, v int, l list<int>, PRIMARY KEY (k, c))",
           table)});
     }
+    set_stage(LegacyKeyStage::stored);
+  }
+
+  std::shared_ptr<const TableSchema> get_table() {
+    return get_metadata()->get_schema().find_table("test", "t");
+  }
+  // The node's own mover has ended, because the cluster is new.
+  void set_stage(LegacyKeyStage stage) {
+    const SetLegacyKeyStage change{
+        {"test", "t"}, get_table()->table_id, get_table()->legacy_key_stage, stage};
+    EXPECT_OK(simulation_.run_task(
+        machine_, [&] { return get_node().get_services().cluster->change_schema(change); }));
+  }
+  void move_keys() {
+    machine_.spawn_task([this]() -> Task<> {
+      mover_ = new server::LegacyKeyMover(get_node().get_services());
+      co_return;
+    });
+    for (int attempt = 0; attempt < 1000 && get_table()->legacy_key_stage < LegacyKeyStage::deleted;
+         ++attempt) {
+      simulation_.run_for(100ms);
+    }
+    EXPECT_GE(get_table()->legacy_key_stage, LegacyKeyStage::deleted);
   }
 
   void store_legacy_rows() {
@@ -35,6 +57,7 @@ class LegacyKeyTest : public QueryTest {
     return select_rows(text, {Value(bound_key_)});
   }
 
+  server::LegacyKeyMover* mover_ = nullptr;  // It lives as long as its process.
   const std::string second_field_ = encode_integer(4) + encode_integer(1);
   const std::string bound_key_ = encode_integer(-2) + second_field_;
   const std::string normalized_key_ = encode_integer(-1) + second_field_;
@@ -67,7 +90,7 @@ TEST_F(LegacyKeyTest, StoredRowsStayReachableInOnePartition) {
   const std::string expected = "1 11 [1, 5]; 2 20 null";
   EXPECT_EQ(select_with_key("SELECT c, v, l FROM t WHERE k = ?"), expected);
   EXPECT_EQ(select_with_key("SELECT c, v, l FROM t WHERE k IN ((0, 0), ?, (null, 0))"), expected);
-  EXPECT_EQ(select_rows("SELECT c, v, l FROM t"), expected);
+  EXPECT_EQ(select_rows("SELECT c FROM t WHERE k = (null, 1)"), "");
 
   execute_with_key("DELETE FROM t WHERE k = ?");
   EXPECT_EQ(select_rows("SELECT v FROM t"), "");
@@ -90,8 +113,8 @@ TEST_F(LegacyKeyTest, DeletionCoversADelayedWrite) {
         "DELETE FROM t WHERE k = ? AND c = 1", "DELETE v FROM t WHERE k = ? AND c = 1"}) {
     execute_statements({"TRUNCATE t", "UPDATE source SET v = 1 WHERE k = (null, 1) AND c = 1"});
     copy_partition("source", normalized_key_, "t", bound_key_);
-    ASSERT_EQ(select_rows("SELECT v FROM t"), "1");
-    const std::string timestamp = select_rows("SELECT writetime(v) FROM t");
+    ASSERT_EQ(select_with_key("SELECT v FROM t WHERE k = ?"), "1");
+    const std::string timestamp = select_with_key("SELECT writetime(v) FROM t WHERE k = ?");
     execute_with_key(deletion);
     execute_with_key("UPDATE t USING TIMESTAMP " + timestamp + " SET v = 1 WHERE k = ? AND c = 1");
     EXPECT_EQ(select_rows("SELECT v FROM t"), "") << deletion;
@@ -114,7 +137,7 @@ TEST_F(LegacyKeyTest, BatchOnOnePartitionNeedsNoBatchLog) {
       "BEGIN BATCH DELETE FROM t WHERE k = ? AND c = 1; UPDATE t SET v = 2 WHERE k = ? AND c = 2; "
       "APPLY BATCH",
       {.values = {key, key}}));
-  EXPECT_EQ(select_rows("SELECT v FROM t WHERE c = 2 ALLOW FILTERING"), "2");
+  EXPECT_EQ(select_with_key("SELECT v FROM t WHERE k = ? AND c <= 2"), "2");
   EXPECT_FALSE(has_batch_log());
   execute_with_key("BEGIN BATCH DELETE FROM t WHERE k IN (?, (0, 0)); APPLY BATCH");
   EXPECT_TRUE(has_batch_log());
@@ -151,6 +174,47 @@ TEST_F(LegacyKeyTest, ManyTombstonesDoNotCountAsLegacyRows) {
   EXPECT_EQ(select_rows("SELECT v FROM t"), "");
 }
 
+TEST_F(LegacyKeyTest, ScanNeverReturnsARowTwice) {
+  store_legacy_rows();
+  execute_statements({"UPDATE t SET v = 7 WHERE k = (null, 1) AND c = 3"});
+  EXPECT_EQ(get_error_code(send_query("SELECT c, v FROM t")), ErrorCode::not_ready);
+  move_keys();
+  EXPECT_EQ(select_rows("SELECT c, v FROM t"), "1 10; 3 7");
+  EXPECT_EQ(select_rows("SELECT c, v FROM t WHERE k = (null, 1)"), "1 10; 3 7");
+  EXPECT_EQ(select_with_key("SELECT c, v FROM t WHERE k = ?"), "1 10; 3 7");
+}
+
+TEST_F(LegacyKeyTest, MoveCopiesALargePartitionWithItsTombstonesAndDeletesTheSource) {
+  store_legacy_rows();
+  execute_statements({"DELETE FROM source USING TIMESTAMP 5 WHERE k = (null, 1) AND c = 2"});
+  copy_partition("source", normalized_key_, "t", bound_key_);
+  delete_many_rows();
+  move_keys();
+  execute_statements({"INSERT INTO t (k, c, v) VALUES ((null, 1), 2, 2) USING TIMESTAMP 4"});
+  EXPECT_EQ(select_rows("SELECT c, v FROM t"), "1 10; 3 30");
+  // In this stage, a legacy partition with rows would fail the scan.
+  set_stage(LegacyKeyStage::stored);
+  EXPECT_EQ(select_rows("SELECT c, v FROM t"), "1 10; 3 30");
+}
+
+TEST_F(LegacyKeyTest, MoveCopiesAPartitionThatHasOnlyATombstone) {
+  execute_statements({"DELETE FROM source USING TIMESTAMP 5 WHERE k = (null, 1)"});
+  copy_partition("source", normalized_key_, "t", bound_key_);
+  move_keys();
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 1) USING TIMESTAMP 4");
+  EXPECT_EQ(select_rows("SELECT v FROM t"), "");
+}
+
+// The copy may have passed the partition.
+TEST_F(LegacyKeyTest, WriteDuringTheCopyReachesTheNormalizedKey) {
+  store_legacy_rows();
+  set_stage(LegacyKeyStage::copying);
+  execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 2, 20)");
+  set_stage(LegacyKeyStage::copied);
+  EXPECT_EQ(select_with_key("SELECT c FROM t WHERE k = ?"), "2");
+  EXPECT_EQ(select_rows("SELECT c FROM t"), "2");
+}
+
 // Other partitions lie between the two tokens of the key.
 class LegacyTokenTest : public LegacyKeyTest {
  protected:
@@ -173,6 +237,7 @@ class LegacyTokenTest : public LegacyKeyTest {
 
 TEST_F(LegacyTokenTest, BoundIsTheTokenOfTheStoredRows) {
   store_legacy_rows();
+  move_keys();
   expect_bounds_at_stored_token();
   execute_with_key("DELETE FROM t WHERE k = ?");
   execute_with_key("INSERT INTO t (k, c, v) VALUES (?, 1, 10)");
@@ -185,12 +250,23 @@ TEST_F(LegacyTokenTest, ManyTombstonesDoNotMoveTheBound) {
   expect_bounds_at_stored_token();
 }
 
-TEST_F(LegacyTokenTest, KnownIssueBoundMovesWhenTheLegacyRowsAreDeleted) {
+TEST_F(LegacyTokenTest, BoundStaysWhenTheRowsAreDeleted) {
   store_legacy_rows();
+  move_keys();
   const std::string expected_rows = select_with_key(kSelectLaterRows);
   execute_with_key("DELETE FROM t WHERE k = ?");
-  const std::string actual_rows = select_with_key(kSelectLaterRows);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(actual_rows, expected_rows), "actual_rows");
+  EXPECT_EQ(select_with_key(kSelectLaterRows), expected_rows);
+}
+
+TEST_F(LegacyTokenTest, ScanContinuesOnlyIfNoKeyHasMovedSinceItsLastPage) {
+  const Page page = fetch_page("SELECT v FROM t", {.page_size = 1});
+  const QueryParameters parameters{.page_size = 1, .paging_state = page.paging_state};
+  move_keys();
+  EXPECT_OK(send_query("SELECT v FROM t", parameters));
+  set_stage(LegacyKeyStage::stored);
+  store_legacy_rows();
+  move_keys();
+  EXPECT_EQ(get_error_code(send_query("SELECT v FROM t", parameters)), ErrorCode::invalid_argument);
 }
 
 }  // namespace

@@ -86,7 +86,7 @@ class OutdatedFieldNameTest : public OutdatedMarkerTest {
 
   void SetUp() override {
     OutdatedMarkerTest::SetUp();
-    execute_statements({"ALTER TYPE point RENAME x TO w"});
+    execute_as_previous_release({"ALTER TYPE point RENAME x TO w"});
     ASSERT_EQ(write_point(0, /*is_batch=*/false), std::nullopt);
   }
 
@@ -106,12 +106,6 @@ TEST_F(OutdatedFieldNameTest, BatchLoadsTheCurrentNameAndDelaysNoExplicitNull) {
   EXPECT_EQ(send_batch(kUndefinedSize), ErrorCode::invalid_argument);
   EXPECT_EQ(select_rows("SELECT v FROM t"), "{'w': 0, 'y': 0}");
   EXPECT_EQ(send_batch(kNullSize), std::nullopt);
-}
-
-// A known issue: `useUndefinedAsUnset: false` encodes the undefined field like an explicit null.
-TEST_F(OutdatedFieldNameTest, KnownIssueUndefinedFieldThatIsSentAsNullIsStored) {
-  const bool is_stored = !send_batch(kNullSize);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stored), "is_stored");
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "cql/term/term.h"
 #include "cql/value/json.h"
 #include "replication/coordinator.h"
+#include "support/field_rename.h"
 
 namespace widecore::cql {
 namespace {
@@ -169,6 +170,18 @@ std::string QueryTest::select_rows(std::string_view text, const protocol::ValueL
 void QueryTest::expect_invalid(std::initializer_list<std::string_view> statements) {
   for (const std::string_view statement : statements) {
     EXPECT_EQ(get_error_code(send_query(statement)), ErrorCode::invalid_argument) << statement;
+  }
+}
+
+void QueryTest::execute_as_previous_release(std::initializer_list<std::string_view> statements) {
+  for (const std::string_view text : statements) {
+    if (!is_field_rename(text)) {
+      execute_statements({text});
+      continue;
+    }
+    EXPECT_OK(simulation_.run_task(machine_, [&] {
+      return propose_field_rename(*node_->get_services().cluster, text, "test");
+    }));
   }
 }
 

@@ -66,12 +66,15 @@ class QueryTest : public testing::Test {
   // Checks that each statement fails with invalid_argument.
   void expect_invalid(std::initializer_list<std::string_view> statements);
 
+  // Like execute_statements(), but renames a field as 0.3.0 does, also if a table uses its type.
+  void execute_as_previous_release(std::initializer_list<std::string_view> statements);
   // Copies the cells of a partition without CQL's checks. The tables must have equal column ids.
   void copy_partition(std::string_view source_table, Bytes source_key,
                       std::string_view target_table, Bytes target_key);
   std::shared_ptr<const cluster::ClusterMetadata> get_metadata();
   // The sum over all cores.
   double read_metric(std::string_view name);
+  server::Node& get_node() { return *node_; }
   QueryProcessor& get_processor(CoreId core) { return *processors_[core]; }
 
   Simulation simulation_{1};

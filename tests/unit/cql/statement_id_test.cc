@@ -32,7 +32,7 @@ class StatementIdTest : public QueryTest {
   // be refused although another client has prepared the same text.
   bool keeps_id(std::string_view text, Statements changes) {
     const std::string old_id = prepare_statement(text).statement_id;
-    execute_statements(changes);
+    execute_as_previous_release(changes);
     const std::string new_id = prepare_statement(text).statement_id;
     for (uint32_t core = 0; core < kCoreCount; ++core) {
       EXPECT_EQ(
@@ -364,22 +364,27 @@ TEST_F(MarkerRefreshTest, KnownIssueBatchOfMoreStatementsThanAConnectionTracksNe
 TEST_F(MarkerRefreshTest, RepeatedNodejsBatchStoresNoNullInARenamedField) {
   connect_driver("Apache Cassandra Node.js Driver");
   EXPECT_EQ(write_null_batch(), std::nullopt);
-  execute_statements({"ALTER TYPE point RENAME x TO w"});
+  execute_as_previous_release({"ALTER TYPE point RENAME x TO w"});
   EXPECT_EQ(write_null_batch(), ErrorCode::invalid_argument);
   simulation_.run_for(20s);
   EXPECT_EQ(write_null_batch(), std::nullopt);
 }
 
-// A known issue: a client that started after the RENAME sends the same for an explicit null.
-TEST_F(MarkerRefreshTest, KnownIssueRepeatedBatchOnANewConnectionStoresNull) {
-  execute_statements({"ALTER TYPE point RENAME x TO w"});
-  connect_driver("Apache Cassandra Node.js Driver");
-  const bool is_stored = !write_null_batch();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stored), "is_stored");
+// A client with the old name sends the same bytes as one with an explicit null.
+TEST_F(MarkerRefreshTest, RenameIsRefusedWhileATableUsesTheType) {
+  execute_statements({"CREATE TYPE inner_type (x int)",
+                      "CREATE TYPE outer_type (f frozen<inner_type>)",
+                      "ALTER TYPE inner_type RENAME x TO y",
+                      "CREATE TABLE nested (k int PRIMARY KEY, v outer_type)",
+                      "ALTER TYPE inner_type RENAME IF EXISTS x TO y"});
+  expect_invalid({"ALTER TYPE point RENAME x TO w", "ALTER TYPE inner_type RENAME y TO z"});
+  execute_statements({"UPDATE nested SET v.f = {y: 1} WHERE k = 1", "DROP TABLE nested",
+                      "ALTER TYPE inner_type RENAME y TO z",
+                      "ALTER TYPE IF EXISTS absent RENAME x TO y"});
 }
 
-// A known issue: an object with the earlier field name has the same encoding as the legacy key.
-TEST_F(MarkerRefreshTest, KnownIssueRenameMakesALegacyKeyUnreachable) {
+// An object with an earlier field name would have the same encoding as this key.
+TEST_F(MarkerRefreshTest, NoRenameMakesAKeyWithAnOmittedFieldUnreachable) {
   execute_statements({"CREATE TABLE u (k frozen<point> PRIMARY KEY)"});
   connect_driver("Apache Cassandra Node.js Driver");
   const std::string legacy_key = encode_integer(-2) + encode_integer(-1);
@@ -393,9 +398,8 @@ TEST_F(MarkerRefreshTest, KnownIssueRenameMakesALegacyKeyUnreachable) {
     return code;
   };
   ASSERT_EQ(delete_partition(), std::nullopt);
-  execute_statements({"ALTER TYPE point RENAME x TO w"});
-  const bool is_deleted = !delete_partition();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
+  expect_invalid({"ALTER TYPE point RENAME x TO w"});
+  EXPECT_EQ(delete_partition(), std::nullopt);
 }
 
 TEST_F(MarkerRefreshTest, NodejsWritesOnlyAfterItHasLoadedTheCurrentType) {
@@ -420,7 +424,7 @@ TEST_F(MarkerRefreshTest, NodejsWritesOnlyAfterItHasLoadedTheCurrentType) {
   expect_refusal(2);
   constexpr int32_t kUndefinedSize = -2;
   EXPECT_EQ(write_point(3, kUndefinedSize), std::nullopt);
-  execute_statements({"ALTER TYPE point RENAME x TO w"});
+  execute_as_previous_release({"ALTER TYPE point RENAME x TO w"});
   expect_refresh();
   expect_refusal(3, kUndefinedSize);
   connect_driver(kDriverName);
@@ -451,7 +455,8 @@ TEST_F(MarkerRefreshTest, RenameChangesTheIdOnlyForPythonDrivers) {
     connect_driver(name);
     const std::string old_id = id_;
     connect_driver("Java Driver");
-    execute_statements({"ALTER TYPE point RENAME x TO w", "ALTER TYPE point RENAME w TO x"});
+    execute_as_previous_release(
+        {"ALTER TYPE point RENAME x TO w", "ALTER TYPE point RENAME w TO x"});
     EXPECT_EQ(prepare_statement(kWritePoint).statement_id, id_);
     EXPECT_EQ(write_point(2), std::nullopt);
     connect_driver(name);
@@ -468,7 +473,7 @@ TEST_F(MarkerRefreshTest, BatchOfCassandraDriverEndsAfterARename) {
   protocol::BatchRequest batch;
   const std::string id = prepare_statement(kWritePoints).statement_id;
   batch.entries.push_back({true, id, {Value()}});
-  execute_statements({"ALTER TYPE point RENAME x TO w"});
+  execute_as_previous_release({"ALTER TYPE point RENAME x TO w"});
   EXPECT_EQ(get_error_code(send_request(batch)), ErrorCode::unprepared);
   prepare_statement(kWritePoints);
   EXPECT_EQ(get_error_code(send_request(batch)), ErrorCode::invalid_argument);
@@ -637,7 +642,7 @@ TEST_F(ClientSchemaChangeTest, WildcardKeepsItsColumns) {
   const auto select = prepare_with_client("SELECT * FROM test.t");
   for (const char* change : {"ALTER TABLE t ADD added bigint", "ALTER TYPE point ADD z int",
                              "ALTER TYPE point RENAME x TO w"}) {
-    execute_statements({change});
+    execute_as_previous_release({change});
     const Result<client::ResultSet> rows = execute_with_client(select);
     ASSERT_OK(rows) << change;
     ASSERT_EQ(rows->get_row(0).size(), 3);

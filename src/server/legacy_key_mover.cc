@@ -1,0 +1,187 @@
+#include "server/legacy_key_mover.h"
+
+#include "cluster/cluster_service.h"
+#include "cql/query_options.h"
+#include "model/features.h"
+#include "model/partition_writer.h"
+#include "replication/coordinator.h"
+#include "replication/messages/repair_mutation.h"
+#include "runtime/unix_time.h"
+#include "server/backup/partition_converter.h"
+#include "server/backup/table_selection.h"
+#include "server/node.h"
+
+namespace widecore::server {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kRequestTimeout = 10s;
+
+// Reads and writes one definition of a table at ALL. Replicas refuse the requests once the table
+// has other columns or another stage, so a delayed copy cannot read the final tombstones.
+class TableClient {
+ public:
+  // `table` must be that of the present metadata.
+  TableClient(CoreServices& services, const TableSchema& table)
+      : coordinator_(*services.coordinator),
+        table_(table),
+        replica_map_(services.cluster->get_metadata()->find_replica_map(table.keyspace)),
+        schema_epoch_(services.cluster->get_metadata()->get_epoch()) {}
+
+  Task<Result<ScanResult>> scan_keys(Token first_token, Bytes after_key) {
+    const ScanCommand command{.table_id = table_.table_id,
+                              .first_token = first_token,
+                              .after_key = after_key,
+                              .slice = {.row_limit = 1},
+                              .now = get_wall_seconds()};
+    co_return co_await coordinator_.scan(*replica_map_, command, make_options());
+  }
+
+  // Tombstones and expired cells are copied too, because they must still hide delayed writes.
+  Task<Result<>> copy_partition(Bytes source_key, Bytes target_key) {
+    CO_ASSIGN_OR_RETURN(const PartitionConverter converter,
+                        PartitionConverter::create(table_, table_, /*is_same_table=*/true,
+                                                   /*skips_missing_columns=*/false));
+    ByteBuffer ranges;
+    while (true) {
+      const ReadCommand command{.key = make_key(source_key),
+                                .slice = {.ranges = ranges},
+                                .now = get_wall_seconds(),
+                                .bypass_cache = true};
+      CO_ASSIGN_OR_RETURN(const ReadResult result,
+                          co_await coordinator_.read(*replica_map_, command, make_options()));
+      for (const ByteBuffer& part :
+           replication::split_partition(result.partition, kDefaultByteLimit)) {
+        CO_RETURN_IF_ERROR(co_await write_partition(
+            target_key, converter.convert_partition(part, get_wall_seconds(), /*min_expiry=*/0)));
+      }
+      ranges.clear();
+      if (!result.has_more || !intersect_ranges({}, {.start = result.resume_position}, ranges)) {
+        co_return Result<>();
+      }
+    }
+  }
+
+  Task<Result<>> delete_partition(Bytes key) {
+    const Timestamp timestamp =
+        get_wall_microseconds() + to_microseconds(cql::QueryOptions().max_timestamp_lead);
+    ByteBuffer partition;
+    append_header(partition, {Tombstone{timestamp, get_wall_seconds()}});
+    return write_partition(key, std::move(partition));
+  }
+
+ private:
+  PartitionKey make_key(Bytes key) const { return {table_.table_id, compute_token(key), key}; }
+
+  replication::RequestOptions make_options() const {
+    return {.consistency = ConsistencyLevel::all,
+            .deadline = get_monotonic_time() + kRequestTimeout,
+            .creation_time = get_wall_seconds(),
+            .schema_epoch = schema_epoch_};
+  }
+
+  Task<Result<>> write_partition(Bytes key, ByteBuffer partition) {
+    co_return co_await coordinator_.write(*replica_map_, {make_key(key), partition},
+                                          make_options());
+  }
+
+  replication::Coordinator& coordinator_;
+  const TableSchema& table_;
+  const std::shared_ptr<const ReplicaMap> replica_map_;
+  const cluster::Epoch schema_epoch_;
+};
+
+std::shared_ptr<const TableSchema> find_unfinished_table(const Schema& schema) {
+  for (const auto& table : list_tables(schema)) {
+    if (get_legacy_key_stage(*table) < LegacyKeyStage::deleted) return table;
+  }
+  return nullptr;
+}
+
+bool is_first_ring_member(const cluster::ClusterMetadata& metadata) {
+  const auto& nodes = metadata.get_nodes();
+  const auto first = std::ranges::find_if(nodes, &cluster::NodeInfo::is_in_next_ring);
+  return first != nodes.end() && first->id == metadata.get_local_node().id;
+}
+
+}  // namespace
+
+LegacyKeyMover::LegacyKeyMover(CoreServices& services) : services_(services) {
+  spawn(SchedulingClass::scan, run_loop());
+}
+
+std::optional<std::string> LegacyKeyMover::describe_progress() const {
+  if (!cursor_) return std::nullopt;
+  return fmt::format(
+      "is moving the partition keys with omitted fields in table {}, at token {}{}{}",
+      cursor_->table_name, cursor_->token,
+      cursor_->last_error.empty() ? "" : ", which needs all replicas: ", cursor_->last_error);
+}
+
+Task<> LegacyKeyMover::run_loop() {
+  while (true) {
+    const auto metadata = services_.cluster->get_metadata();
+    if (is_feature_enabled(metadata->get_schema(), Feature::legacy_key_migration)) {
+      std::shared_ptr<const TableSchema> table = find_unfinished_table(metadata->get_schema());
+      if (table == nullptr) break;
+      if (is_first_ring_member(*metadata)) {
+        const Result<> status = co_await complete_stage(std::move(table));
+        if (status) continue;
+        cursor_.value().last_error = status.error().message;
+      } else {
+        cursor_.reset();
+      }
+    }
+    co_await sleep_for(kRetryDelay);
+  }
+  cursor_.reset();
+}
+
+Task<Result<>> LegacyKeyMover::complete_stage(std::shared_ptr<const TableSchema> table) {
+  using enum LegacyKeyStage;
+  const LegacyKeyStage stage = table->legacy_key_stage;
+  if (!cursor_ || cursor_->table_id != table->table_id || cursor_->stage != stage) {
+    cursor_ = Cursor{table->table_id, stage, format_table_name(*table)};
+  }
+  if (stage == stored) co_return co_await enter_stage(*table, copying);
+  // The change that began the stage may have timed out before all replicas had it.
+  CO_RETURN_IF_ERROR(co_await enter_stage(*table, stage));
+  const Schema& schema = services_.cluster->get_metadata()->get_schema();
+  CO_RETURN_IF_ERROR(check_table_is_unchanged(schema, *table, "the move"));
+  table = schema.find_table(table->keyspace, table->name);
+  CO_RETURN_IF_ERROR(co_await process_partitions(*table));
+  const size_t partition_count = cursor_.value().legacy_partition_count;
+  log_info("{} {} partitions of table {} whose key has an omitted field",
+           stage == copying ? "copied" : "deleted", partition_count, format_table_name(*table));
+  if (stage == copied) co_return co_await enter_stage(*table, deleted);
+  co_return co_await enter_stage(*table, partition_count == 0 ? absent : copied);
+}
+
+Task<Result<>> LegacyKeyMover::enter_stage(const TableSchema& table, LegacyKeyStage stage) {
+  return services_.cluster->change_schema(SetLegacyKeyStage{
+      {table.keyspace, table.name}, table.table_id, table.legacy_key_stage, stage});
+}
+
+Task<Result<>> LegacyKeyMover::process_partitions(const TableSchema& table) {
+  TableClient client(services_, table);
+  Cursor& cursor = cursor_.value();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const ScanResult scan,
+                        co_await client.scan_keys(cursor.token, cursor.after_key));
+    for (const ScannedPartition& partition : scan.partitions) {
+      if (const auto normalized_key = normalize_legacy_key(table, partition.key)) {
+        CO_RETURN_IF_ERROR(co_await (table.legacy_key_stage == LegacyKeyStage::copying
+                                         ? client.copy_partition(partition.key, *normalized_key)
+                                         : client.delete_partition(partition.key)));
+        ++cursor.legacy_partition_count;
+      }
+      cursor.token = partition.token;
+      cursor.after_key = partition.key;
+      cursor.last_error.clear();
+      co_await yield_if_needed();
+    }
+    if (!scan.has_more) co_return Result<>();
+  }
+}
+
+}  // namespace widecore::server
