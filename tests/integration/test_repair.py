@@ -3,12 +3,14 @@
 import os
 import signal
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 from cassandra import ConsistencyLevel
 
 from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, wait_until
 from harness.load import create_records_table, write_records
+from harness.releases import run_release_cluster
 from harness.wide_partitions import CREATE_TABLE, INSERT, execute_in_batches
 
 LARGE_PARTITION_ROW_COUNT = 12_000
@@ -82,3 +84,25 @@ def test_copy_of_a_large_partition_shows_only_whole_batches(
         timeout_s=300,
     )
     assert first.run_admin_command("compare-replicas")["difference_count"] == 0
+
+
+def test_upgraded_node_recovers_a_large_partition_from_earlier_peers(tmp_path: Path) -> None:
+    options = ClusterOptions(cores_per_node=1, settings={"max_backlog_size": "1M"})
+    with run_release_cluster("0.3.0", tmp_path, options) as cluster:
+        first, second, third = cluster.nodes
+        session = cluster.open_session(first)
+        create_keyspace(session, "ks")
+        session.execute(CREATE_TABLE.format(table="ks.t"))
+        cluster.stop_node_safely(third)
+        rows = ((1, position, os.urandom(10_000)) for position in range(3000))
+        execute_in_batches(session, INSERT.format(table="ks.t"), rows, batch_size=5)
+        wait_until(
+            lambda: all("exceeds the quota" in node.read_log() for node in (first, second)),
+            "the backlogs are dropped",
+        )
+
+        cluster.start_node(third)
+        third.wait_until_recovered()
+        assert third.sum_metric("widecore_repair_transferred_bytes_total") > 0
+        assert third.run_admin_command("compare-replicas")["difference_count"] == 0
+        assert third.run_admin_command("repair")["compared_bytes"] > 0

@@ -144,8 +144,15 @@ TEST_P(PartitionDifferenceTest, RepairOfAllReplicasShowsOnlyWholeBatches) {
               GetParam() == kBatchCount ? 1 : 0);
   }
   expect_convergence();
-  const double difference_bytes = GetParam() * 8_KiB;
-  EXPECT_LT(get_transferred_bytes({}), 2 * difference_bytes * 1.2);
+  // Hashes do not tell which version is newer. So if node 0 already has the new rows when it pulls
+  // from node 2, it also receives their old versions.
+  const auto replica_map = get_metadata()->find_replica_map("ks");
+  const std::span<const NodeId> replicas = replica_map->get_replicas(compute_token(kKey));
+  const bool receives_old_versions =
+      std::ranges::find(replicas, get_node_id(1)) < std::ranges::find(replicas, get_node_id(2));
+  const double expected_bytes = GetParam() * 8_KiB * (receives_old_versions ? 3 : 2);
+  EXPECT_GE(get_transferred_bytes({}), expected_bytes);
+  EXPECT_LT(get_transferred_bytes({}), expected_bytes * 1.2);
 }
 
 TEST_P(PartitionDifferenceTest, RepairOfAPairReachesTheThirdReplicaWithoutOtherPartitions) {
