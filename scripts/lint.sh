@@ -3,7 +3,8 @@
 source "$(dirname "$0")/common.sh"
 
 install_test_packages
-configure_preset dev
+# A directory of its own lets this run beside a build.
+configure_preset dev -B build/lint
 $PYTHON_ENVIRONMENT/bin/python scripts/check_layers.py
 $PYTHON_ENVIRONMENT/bin/python tests/simulation/run_planted_bugs.py --check-patterns
 find src tests examples \( -name '*.h' -o -name '*.cc' \) -print0 |
@@ -14,5 +15,5 @@ $PYTHON_ENVIRONMENT/bin/mypy
 $PYTHON_ENVIRONMENT/bin/shellcheck --external-sources --source-path=scripts scripts/*.sh .ci/run \
   tests/install/*.sh packaging/debian/{postinst,prerm}
 find src tests examples -name '*.cc' -print0 |
-  xargs -0 -n 1 -P "$(nproc)" clang-tidy-19 -p build/dev --quiet --extra-arg=-fno-caret-diagnostics
+  xargs -0 -n 1 -P "$(nproc)" clang-tidy-19 -p build/lint --quiet --extra-arg=-fno-caret-diagnostics
 echo "Formatting and linters passed"
