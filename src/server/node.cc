@@ -24,6 +24,7 @@
 #include "runtime/position_file.h"
 #include "runtime/process.h"
 #include "server/admin/admin_command.h"
+#include "server/admin/confirm_disks_command.h"
 #include "server/admin/health.h"
 #include "server/backup/dropped_tables.h"
 #include "server/backup/erasure_notice.h"
@@ -140,6 +141,7 @@ Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configur
       .seed_names = configuration.seeds,
       .client_address = {configuration.get_advertised_address(), configuration.cql_port},
       .allows_fields_after_recovery = configuration.allow_fields_after_recovery,
+      .assume_no_disk_rollback = configuration.assume_no_disk_rollback,
       .datacenter = configuration.datacenter,
       .rack = configuration.rack,
       .replica_groupings = configuration.replica_groupings,
@@ -287,6 +289,7 @@ Task<Result<>> Node::start() {
   CO_RETURN_IF_ERROR(co_await create_purge_service());
   CO_RETURN_IF_ERROR(co_await create_recovery_service());
   record_boot(get_services().recovery->get_context().state.boots.back().boot_id);
+  register_disk_confirmation_handler(*this);
   CO_RETURN_IF_ERROR(co_await join_cluster());
   record_rollback_handled();
   co_await run_on_all_cores([this] {
@@ -416,6 +419,7 @@ Task<Result<>> Node::create_recovery_service() {
   services.recovery = std::make_unique<convergence::RecoveryService>(
       *services.rpc, std::move(cores), *services.purge,
       get_recovery_state_path(configuration_.data_directory));
+  if (configuration_.assume_no_disk_rollback) services.recovery->trust_disk();
   co_return co_await services.recovery->load_state();
 }
 

@@ -112,9 +112,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   CO_RETURN_IF_ERROR(co_await import_storage_losses());
   if (context_.state.losses.empty()) co_return 0;
   round_gain_count_ = context_.state.gain_count;
-  if (!accepts_data_loss && !can_list_tables()) {
-    co_return make_error(ErrorCode::not_ready, "no peer has confirmed the local schema yet");
-  }
+  if (!accepts_data_loss) CO_RETURN_IF_ERROR(check_tables_are_known());
   // The jobs are planned again once the losses and the purge states of the sources are known.
   context_.peer_losses.clear();
   std::set<NodeId> sources;
@@ -203,10 +201,23 @@ Task<Result<>> RangeRebuilder::import_storage_losses() {
   }));
 }
 
-// An old disk may also have an old schema.
-bool RangeRebuilder::can_list_tables() const {
-  return verifier_.get_first_round_completion().is_set() && context_.is_schema_confirmed &&
-         context_.get_metadata()->get_epoch() >= context_.witness_epoch;
+// An old disk may also have an old schema, and so may the witnesses that it reaches.
+Result<> RangeRebuilder::check_tables_are_known() const {
+  if (!verifier_.get_first_round_completion().is_set() || !context_.is_schema_confirmed ||
+      context_.get_metadata()->get_epoch() < context_.witness_epoch) {
+    return make_error(ErrorCode::not_ready, "no peer has confirmed the local schema yet");
+  }
+  if (context_.unknown.is_empty() ||
+      std::ranges::count(context_.state.losses, Loss::kAllTables, &Loss::table_id) == 0) {
+    return {};
+  }
+  std::string down_nodes;
+  for (const cluster::NodeInfo& node : context_.get_cluster().get_metadata()->get_nodes()) {
+    if (!node.is_participant() || context_.get_cluster().is_node_up(node.id)) continue;
+    down_nodes += fmt::format("; {} is down", context_.format_node(node.id));
+  }
+  return make_error(ErrorCode::not_ready, "the list of lost tables needs the metadata quorum{}",
+                    down_nodes);
 }
 
 // Every write has reached a quorum of the current replicas. A gaining one is an additional source

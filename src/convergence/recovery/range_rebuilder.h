@@ -47,7 +47,8 @@ class RangeRebuilder {
   // Returns the number of jobs that lacked a source.
   Task<Result<size_t>> run_round(bool accepts_data_loss);
   Task<Result<>> import_storage_losses();
-  bool can_list_tables() const;
+  // Errors: not_ready: the local schema may lack a table that has lost data.
+  Result<> check_tables_are_known() const;
   void remove_redundant_sources(Job& job) const;
   // Sets Job::complete_sources. Errors: not_ready: the copy could miss an acknowledged write.
   Result<> select_complete_sources(Job& job) const;

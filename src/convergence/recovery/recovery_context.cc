@@ -1,7 +1,10 @@
 #include "convergence/recovery/recovery_context.h"
 
 #include "base/logging.h"
+#include "convergence/recovery/verification_evidence.h"
+#include "model/features.h"
 #include "replication/catch_up/catch_up_service.h"
+#include "runtime/position_file.h"
 #include "runtime/reserved_file.h"
 
 namespace widecore::convergence {
@@ -45,10 +48,7 @@ RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
     : rpc(rpc_service),
       cores(std::move(recovery_cores)),
       purge(purge_service),
-      state_path_(std::move(state_path)) {
-  unverified.add_tables_from(0);
-  unchecked.add_tables_from(0);
-}
+      state_path_(std::move(state_path)) {}
 
 Task<Result<>> RecoveryContext::load_state() {
   const LogPositions positions = co_await run_on_cores(
@@ -74,23 +74,33 @@ Task<Result<>> RecoveryContext::load_state() {
   }
   // Without its purge state, the disk could be from before a purge round and not show it.
   if (!is_purge_state_known()) add_total_loss(true, "its purge state is damaged");
+  if (get_position_evidence().verdict == PositionVerdict::rolled_back && !has_total_loss_) {
+    add_total_loss(false, "its position file shows a later state of its disk");
+  }
   update_unchecked_sequences(state, positions);
   state.start_boot(get_random()(), positions);
   initial_state = state;
-  co_return co_await save_state();
+  CO_RETURN_IF_ERROR(co_await save_state());
+  if (!state.is_first_boot()) co_return Result<>();
+  // Its metadata will come from the log, and peers send it writes from its admission on.
+  unwitnessed = {};
+  co_await publish_restrictions();
+  co_return Result<>();
 }
 
 Task<Result<>> RecoveryContext::save_state() {
   const Semaphore::Permit permit = co_await save_mutex_.acquire();
   const uint64_t gain_count = state.gain_count;
-  ByteBuffer contents = seal_recovery_state(state);
-  if (contents.view() == saved_contents_.view()) co_return Result<>();
-  saved_contents_.clear();
-  const Result<> saved = co_await replace_reserved_file(state_path_, contents);
-  has_save_error_ = !saved;
-  CO_RETURN_IF_ERROR(saved);
-  saved_contents_ = std::move(contents);
-  saved_gain_count_ = gain_count;
+  const uint64_t loss_count = added_loss_count_;
+  if (ByteBuffer contents = seal_recovery_state(state); contents.view() != saved_contents_.view()) {
+    saved_contents_.clear();
+    const Result<> saved = co_await replace_reserved_file(state_path_, contents);
+    has_save_error_ = !saved;
+    CO_RETURN_IF_ERROR(saved);
+    saved_contents_ = std::move(contents);
+    saved_gain_count_ = gain_count;
+  }
+  record_unsaved_state(UnsavedState::loss, loss_count != added_loss_count_);
   co_return Result<>();
 }
 
@@ -105,10 +115,9 @@ Task<> RecoveryContext::publish_restrictions() {
   for (Restrictions& core_restrictions : restrictions) {
     core_restrictions.predates_purge_round = predates_purge_round;
     if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(0);
-    if (!first_unknown_table_id) continue;
     for (TableSpans* spans : {&core_restrictions.unverified, &core_restrictions.unwitnessed,
                               &core_restrictions.unchecked}) {
-      spans->add_tables_from(*first_unknown_table_id);
+      spans->add_spans(unknown);
     }
   }
   for (const Loss& loss : state.losses) {
@@ -138,6 +147,8 @@ Task<Result<>> RecoveryContext::request_repairs(std::set<NodeId> peers) {
 }
 
 void RecoveryContext::add_loss(const Loss& loss) {
+  ++added_loss_count_;
+  record_unsaved_state(UnsavedState::loss, /*is_unsaved=*/true);
   if (loss_listener) loss_listener(loss);
   const auto position =
       std::ranges::lower_bound(state.losses, loss.get_sort_key(), {}, &Loss::get_sort_key);
@@ -170,24 +181,40 @@ Task<DiskPosition> RecoveryContext::capture_position() {
   co_return boot;
 }
 
+void RecoveryContext::record_verification_progress() {
+  state.is_last_boot_checked = unverified.is_empty() && (unknown.is_empty() || has_total_loss_) &&
+                               !has_skipped_verification_;
+  if (!is_feature_enabled(get_metadata()->get_schema(), Feature::strict_verification)) {
+    return record_active_witnesses();
+  }
+  state.active_witnesses.reset();
+  state.unverified_spans.clear();
+}
+
+void RecoveryContext::record_skipped_verification() {
+  has_skipped_verification_ = true;
+  state.may_have_backdated_writes = true;
+}
+
+Task<Result<>> RecoveryContext::pass_log_barrier() {
+  if (barrier_exclusions) co_return Result<>();
+  CO_RETURN_IF_ERROR(co_await get_cluster().pass_log_barrier());
+  if (!barrier_exclusions) barrier_exclusions = list_exclusions(get_metadata()->get_topology());
+  co_return Result<>();
+}
+
 void RecoveryContext::record_active_witnesses() {
-  state.is_last_boot_checked = unverified.is_empty() && provisionally_verified.is_empty() &&
-                               !first_unknown_table_id && !has_skipped_verification;
-  if (unverified.has_whole_tables() || first_unknown_table_id || !pending_pull_sources.empty()) {
+  if (unverified.has_whole_tables() || !unknown.is_empty() || !pending_pull_sources.empty()) {
     auto witnesses = initial_state.active_witnesses.value_or(std::map<NodeId, ObservationRun>());
     for (const auto& [peer, run] : active_witnesses) {
       if (run == ObservationRun()) witnesses[peer] = run;
     }
     state.active_witnesses = std::move(witnesses);
     state.unverified_spans = initial_state.unverified_spans;
-    state.verified_boot_id = initial_state.verified_boot_id;
     return;
   }
   state.active_witnesses = active_witnesses;
-  TableSpans saved_spans = unverified;
-  saved_spans.add_spans(provisionally_verified);
-  state.unverified_spans = saved_spans.get_spans();
-  state.verified_boot_id = state.boots.back().boot_id;
+  state.unverified_spans = unverified.get_spans();
 }
 
 std::string RecoveryContext::format_node(NodeId id) const {

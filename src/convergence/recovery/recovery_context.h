@@ -60,9 +60,12 @@ class RecoveryContext {
   // long interval between two calls counts as a pause. So does an isolation from all peers.
   Task<DiskPosition> capture_position();
   bool is_disk_verified() const { return unverified.is_empty() && pending_pull_sources.empty(); }
-  // Copies `active_witnesses` and `unverified` into the state. While the schema is unverified or a
-  // pull is pending, it records only which witnesses are absent.
-  void record_active_witnesses();
+  // Copies what the next boot must know of this one's verification into the state.
+  void record_verification_progress();
+  // Call if the operator ends the verification without the witnesses that it needs.
+  void record_skipped_verification();
+  // Sets `barrier_exclusions`, unless it is set. Errors: unavailable: there is no metadata quorum.
+  Task<Result<>> pass_log_barrier();
 
   cluster::ClusterService& get_cluster() const { return *cores[0].cluster; }
   std::shared_ptr<const cluster::ClusterMetadata> get_metadata() const {
@@ -93,19 +96,13 @@ class RecoveryContext {
   RecoveryState state;
   // `state` as of load_state(). Its witnesses are those of the earlier boots.
   RecoveryState initial_state;
-  TableSpans unverified;
-  // Served only because a replica that has not been heard is being removed, which can be cancelled.
-  // They are saved as unverified.
-  TableSpans provisionally_verified;
-  // The spans that stay unverified even when the witnesses that have answered complete their
-  // replay.
-  TableSpans unwitnessed;
-  // `unwitnessed` as of the last time that every reachable witness had answered a fence. The other
-  // spans may lack a replay, but hold no purged row unless they are damaged, so they serve pulls.
-  TableSpans unchecked;
-  // Set while the local schema may lack tables that an earlier process has written to. The tables
-  // from this id on are restricted, although `unverified` may be empty.
-  std::optional<TableId> first_unknown_table_id;
+  // These four are those of the last DiskAssessment.
+  TableSpans unverified = TableSpans::make_all_tables();
+  TableSpans unchecked = TableSpans::make_all_tables();
+  TableSpans unwitnessed = TableSpans::make_all_tables();
+  TableSpans unknown;
+  // The exclusions at a time after the start of this process, and before it has resumed.
+  std::optional<std::set<Exclusion>> barrier_exclusions;
   // Witnesses that cannot replay what this node may have acknowledged last. Until it has pulled
   // from them it serves no reads, but it does serve pulls, so that two such nodes do not deadlock.
   std::set<NodeId> pending_pull_sources;
@@ -123,8 +120,6 @@ class RecoveryContext {
   cluster::Epoch witness_epoch = 0;
   // Set once a peer has reported its epoch, or the node has found that it has no peers.
   bool is_schema_confirmed = false;
-  // Set if the operator has ended the verification without the witnesses that it needed.
-  bool has_skipped_verification = false;
   // Set from add_total_loss() until no loss remains.
   bool is_total_loss_pending = false;
   Event has_new_losses;
@@ -134,15 +129,20 @@ class RecoveryContext {
   std::function<void(const Loss&)> loss_listener;
 
  private:
+  // While the schema is unverified or a pull is pending, it records only the absent witnesses.
+  void record_active_witnesses();
+
   const std::string state_path_;
   Semaphore save_mutex_{1};
   Semaphore publication_mutex_{1};
   ByteBuffer saved_contents_;
   uint64_t saved_gain_count_ = 0;
+  uint64_t added_loss_count_ = 0;
   MonotonicTime last_capture_time_ = get_monotonic_time();
   bool was_isolated_ = true;  // At the last capture_position(). A starting node has no peer yet.
   bool has_save_error_ = false;
   bool has_total_loss_ = false;
+  bool has_skipped_verification_ = false;
   Counter& total_losses_ = register_counter("widecore_recovery_disk_losses_total",
                                             "Times that the disk was found empty, old or damaged.");
 };

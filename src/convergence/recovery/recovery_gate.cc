@@ -4,6 +4,12 @@
 
 namespace widecore::convergence {
 
+TableSpans TableSpans::make_all_tables() {
+  TableSpans spans;
+  spans.add_tables_from(0);
+  return spans;
+}
+
 void TableSpans::add_span(TableId table_id, TokenSpan span) {
   if (table_id == Loss::kAllTables) return add_tables_from(0);
   spans_[table_id].push_back(span);
@@ -31,6 +37,7 @@ bool TableSpans::overlaps_span(TableId table_id, TokenSpan span) const {
 RecoveryGate::RecoveryGate(const PurgeGate& purge_gate) : purge_gate_(purge_gate) {
   restrictions_.unverified.add_tables_from(0);
   restrictions_.unchecked.add_tables_from(0);
+  restrictions_.unwitnessed.add_tables_from(0);
 }
 
 bool RecoveryGate::can_serve_reads(TableId table_id, Token first, Token last) const {
@@ -49,9 +56,8 @@ bool RecoveryGate::can_serve_pulls(TableId table_id, Token first, Token last) co
           !restrictions_.missed_purge_rounds.overlaps_span(table_id, {first, last}));
 }
 
-bool RecoveryGate::can_coordinate_quorum_writes(TableId table_id, Token token) const {
-  return is_unrestricted_ || !restrictions_.unverified.overlaps_span(table_id, {token, token}) ||
-         !restrictions_.unwitnessed.overlaps_span(table_id, {token, token});
+bool RecoveryGate::can_join_write_quorums(TableId table_id, Token token) const {
+  return is_unrestricted_ || !restrictions_.unwitnessed.overlaps_span(table_id, {token, token});
 }
 
 bool RecoveryGate::should_retain_backlog() const {
@@ -65,8 +71,8 @@ void RecoveryGate::install_restrictions(const Restrictions& restrictions) {
 
 void RecoveryGate::set_suspended(bool is_suspended) {
   is_suspended_ = is_suspended;
-  is_unrestricted_ =
-      !is_suspended && restrictions_.unverified.is_empty() && restrictions_.lost.is_empty();
+  is_unrestricted_ = !is_suspended && restrictions_.unwitnessed.is_empty() &&
+                     restrictions_.unverified.is_empty() && restrictions_.lost.is_empty();
 }
 
 }  // namespace widecore::convergence

@@ -13,7 +13,9 @@ namespace widecore::convergence {
 // A set of tokens of tables.
 class TableSpans {
  public:
-  using SpansByTable = std::map<TableId, std::vector<TokenSpan>>;
+  TableSpans() = default;
+  explicit TableSpans(SpansByTable spans) : spans_(std::move(spans)) {}
+  static TableSpans make_all_tables();
 
   // Loss::kAllTables adds every token of every table.
   void add_span(TableId table_id, TokenSpan span);
@@ -33,6 +35,9 @@ class TableSpans {
 
   TableId first_whole_table_id_ = kNoTable;
   SpansByTable spans_;
+
+ public:
+  WIDECORE_FIELDS(first_whole_table_id_, spans_)
 };
 
 // The data of one core that is not known to be complete.
@@ -41,8 +46,8 @@ struct Restrictions {
   TableSpans lost;
   TableSpans damaged;  // A subset of `lost`: see Loss::is_damaged.
   TableSpans missed_purge_rounds;
-  TableSpans unwitnessed;  // See RecoveryContext::unwitnessed.
-  TableSpans unchecked;    // See RecoveryContext::unchecked.
+  TableSpans unwitnessed;  // See DiskAssessment::unwitnessed.
+  TableSpans unchecked;    // See DiskAssessment::unchecked.
   // Whether a loss of any core has Loss::predates_purge_round.
   bool predates_purge_round = false;
 
@@ -56,7 +61,7 @@ class RecoveryGate final : public replication::RecoveryHooks {
 
   bool can_serve_reads(TableId table_id, Token first, Token last) const override;
   bool can_serve_pulls(TableId table_id, Token first, Token last) const override;
-  bool can_coordinate_quorum_writes(TableId table_id, Token token) const override;
+  bool can_join_write_quorums(TableId table_id, Token token) const override;
   bool should_retain_backlog() const override;
 
   void install_restrictions(const Restrictions& restrictions);

@@ -23,39 +23,13 @@ struct ObservationRequest {
   WIDECORE_FIELDS(cluster_id, epoch, last_position)
 };
 
-// The last observation of `peer` by `observer`, which other witnesses have continued without a gap.
-struct InheritedObservation {
-  NodeId peer = 0;
-  DiskPosition position;
-  NodeId observer = 0;
-  ObservationRun run;
-  // The nodes that have handed it over. It covers only the ranges that they all replicate.
-  std::set<NodeId> witnesses;
-  WIDECORE_FIELDS(peer, position, observer, run, witnesses)
-
-  bool operator==(const InheritedObservation&) const = default;
-};
-
-// To a witness of `peers`, which are down. It completes when the sender has all writes that the
-// receiver has logged for it.
-struct HandoverRequest {
-  static constexpr rpc::Verb kVerb{123, rpc::Lane::control, SchedulingClass::system};
-  using Response = std::vector<InheritedObservation>;
-
-  Uuid cluster_id;
-  NodeId node = 0;
-  std::vector<NodeId> peers;
-  WIDECORE_FIELDS(cluster_id, node, peers)
-};
-
 struct FenceResponse {
   cluster::Epoch epoch = 0;
   PurgeState purge_state;
   std::vector<Loss> losses;
-  std::optional<DiskPosition> position;  // The witness's own. Earlier versions omit it.
-  std::vector<InheritedObservation> inherited_observations;  // Of the sender.
-  bool is_new_neighbor = false;  // See WitnessHandover::is_new_neighbor().
-  WIDECORE_FIELDS(epoch, purge_state, losses, position, inherited_observations, is_new_neighbor)
+  std::optional<DiskPosition> position;  // The witness's own.
+  // Release 0.3.0 sends and reads two further fields.
+  WIDECORE_FIELDS(epoch, purge_state, losses, position)
 };
 
 // To a witness. It observes the sender, durably records its boot, and voids the sender's
@@ -72,7 +46,8 @@ struct FenceRequest {
 struct ReplayWaitResponse {
   // Set if the witness has dropped writes from its backlog, so that the replay may be incomplete.
   bool needs_pull = false;
-  WIDECORE_FIELDS(needs_pull)
+  std::map<Exclusion, Waiver> waivers;  // Those that the witness has saved for the sender.
+  WIDECORE_FIELDS(needs_pull, waivers)
 };
 
 // To a witness, after a FenceRequest. It completes when the witness has sent again the writes that
@@ -119,7 +94,7 @@ struct WitnessReport {
 };
 
 // From `peer`, to a witness that has completed its RelayRequest and passes this on to `source`. The
-// response has what an observation and a fence would have told `peer`. From protocol version 6 on.
+// response has what an observation and a fence would have told `peer`.
 // Errors: not_ready: the relayed writes may lack one that `peer` has acknowledged.
 struct WitnessReportRequest {
   static constexpr rpc::Verb kVerb{124, rpc::Lane::control, SchedulingClass::system};
@@ -129,6 +104,17 @@ struct WitnessReportRequest {
   NodeId peer = 0;
   NodeId source = 0;
   WIDECORE_FIELDS(cluster_id, peer, source)
+};
+
+// Succeeds if the receiver will complete no write with a topology from before `epoch`, also after
+// a restart. Errors: not_ready.
+struct ExclusionBarrierRequest {
+  static constexpr rpc::Verb kVerb{140, rpc::Lane::control, SchedulingClass::system};
+  using Response = std::monostate;
+
+  Uuid cluster_id;
+  cluster::Epoch epoch = 0;
+  WIDECORE_FIELDS(cluster_id, epoch)
 };
 
 }  // namespace widecore::convergence

@@ -33,6 +33,7 @@ Task<Result<>> RecoveryService::start_service() {
   witness_.start();
   verifier_.start();
   rebuilder_.start();
+  waiver_recorder_.start();
   co_await peer_verifier_.start();
   const MonotonicTime deadline = get_monotonic_time() + kVerificationTimeout;
   co_await verifier_.get_first_round_completion().wait_until(deadline);
@@ -44,7 +45,8 @@ Task<Result<>> RecoveryService::start_service() {
 RecoveryStatus RecoveryService::get_status() const {
   const bool is_verified = context_.is_disk_verified();
   return {is_verified, context_.state.losses.size(),
-          is_verified ? rebuilder_.get_wait_reason() : verifier_.get_wait_reason()};
+          is_verified ? rebuilder_.get_wait_reason() : verifier_.get_wait_reason(),
+          !is_verified && verifier_.awaits_only_down_replicas()};
 }
 
 Task<Result<size_t>> RecoveryService::accept_data_loss(bool includes_unverified_ranges) {

@@ -5,6 +5,7 @@
 
 #include "convergence/recovery/peer_verifier.h"
 #include "convergence/recovery/range_rebuilder.h"
+#include "convergence/recovery/waiver_recorder.h"
 #include "convergence/recovery/witness.h"
 
 namespace widecore::convergence {
@@ -13,6 +14,8 @@ struct RecoveryStatus {
   bool is_verified = false;
   size_t lost_span_count = 0;
   std::string wait_reason;  // What the verification or the copy waits for, if known.
+  // See DiskVerifier::awaits_only_down_replicas().
+  bool awaits_only_down_replicas = false;
 
   bool is_recovering() const { return !is_verified || lost_span_count != 0; }
 };
@@ -38,6 +41,9 @@ class RecoveryService {
   RecoveryStatus get_status() const;
   RecoveryContext& get_context() { return context_; }
 
+  // Records the operator's assertion that the disk is not an old copy, for this process. Evidence
+  // of a loss still counts. It may be called before start_service().
+  void trust_disk() { verifier_.trust_disk(); }
   // Serves the lost and the unverified ranges again after copying what the replicas that are up
   // still have. Returns the number of spans for which a replica was missing.
   // Errors: those of DiskVerifier::accept_missing_witnesses() and of the copy.
@@ -45,10 +51,10 @@ class RecoveryService {
 
  private:
   RecoveryContext context_;
-  WitnessHandover handover_{context_};
-  Witness witness_{context_, handover_};
+  Witness witness_{context_};
   PeerVerifier peer_verifier_{context_, witness_};
-  DiskVerifier verifier_{context_, handover_};
+  DiskVerifier verifier_{context_};
+  WaiverRecorder waiver_recorder_{context_};
   RangeRebuilder rebuilder_{context_, verifier_};
 };
 

@@ -10,7 +10,7 @@
 namespace widecore::convergence {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCRS", 4};
+constexpr RecordFormat kStateFormat{"WCRS", 5};
 
 }  // namespace
 
@@ -27,9 +27,7 @@ bool has_reached_positions(const LogPositions& positions, const LogPositions& re
 }
 
 void RecoveryState::start_boot(uint64_t boot_id, const LogPositions& log_positions) {
-  layout_change_positions.clear();
   if (!boots.empty()) boots.back().log_positions = log_positions;
-  if (!active_witnesses && !boots.empty()) verified_boot_id = boots.back().boot_id;
   const uint64_t boot_number = boots.empty() ? 1 : boots.back().boot_number + 1;
   if (!std::exchange(is_last_boot_witnessed, false) && !boots.empty()) boots.pop_back();
   boots.push_back({boot_id, boot_number, log_positions});
@@ -42,11 +40,6 @@ void RecoveryState::start_boot(uint64_t boot_id, const LogPositions& log_positio
     const auto evicted =
         std::ranges::remove_if(boots.begin(), boots.end() - kMaxBootCount, is_unknown);
     boots.erase(evicted.begin(), evicted.end());
-  }
-  if (active_witnesses) return;
-  active_witnesses.emplace();
-  for (const auto& [peer, position] : witnessed_positions) {
-    active_witnesses->emplace(peer, position.get_observation_run());
   }
 }
 

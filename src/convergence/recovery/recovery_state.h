@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -18,6 +19,7 @@
 namespace widecore::convergence {
 
 using storage::TokenSpan;
+using SpansByTable = std::map<TableId, std::vector<TokenSpan>>;
 
 // The last synced commit log sequence of each core.
 using LogPositions = std::vector<storage::LogSequence>;
@@ -74,6 +76,24 @@ struct Loss {
   bool operator==(const Loss&) const = default;
 };
 
+// One suspension or removal of `node`. While it lasts, no node that knows of it exchanges data with
+// that one.
+struct Exclusion {
+  NodeId node = 0;
+  uint64_t epoch = 0;
+  WIDECORE_FIELDS(node, epoch)
+
+  auto operator<=>(const Exclusion&) const = default;
+};
+
+// States that the disk has all writes that the local node has acknowledged together with an
+// excluded one. It holds until that exclusion ends.
+struct Waiver {
+  // The replicas whose writes with the excluded node the disk has too.
+  std::set<NodeId> delivered_sources;
+  WIDECORE_FIELDS(delivered_sources)
+};
+
 struct RecoveryState {
   static constexpr size_t kMaxBootCount = 32;
 
@@ -102,15 +122,14 @@ struct RecoveryState {
   // The last Topology::placement_epoch at which the node, while suspended, discarded its rows of
   // the ranges that it had gained.
   uint64_t resumption_placement_epoch = 0;
-  // The witnesses that were observing this node when it last ran with verified ranges. The run is
-  // empty for one that was unreachable while another answered. Unset in a file of an earlier
-  // version, until start_boot().
+  // Until Feature::strict_verification: the witnesses that were observing this node when it last
+  // ran with verified ranges. The run is empty for one that was unreachable while another answered.
   std::optional<std::map<NodeId, ObservationRun>> active_witnesses;
   // By host id: the boot id that the witness knew before it was told of another, and that other.
   std::map<Uuid, std::pair<uint64_t, uint64_t>> boots_by_witness;
-  uint64_t verified_boot_id = 0;  // The boot that recorded `active_witnesses`.
-  // The spans that this boot had not verified. `active_witnesses` does not apply to them.
-  std::map<TableId, std::vector<TokenSpan>> unverified_spans;
+  uint64_t unused_boot_id = 0;  // Keeps the field order of format version 4.
+  // The spans to which `active_witnesses` does not apply, because they were not verified then.
+  SpansByTable unverified_spans;
   // Whether witnesses have verified all ranges in the last boot.
   bool is_last_boot_checked = false;
   // The first log sequence of each core after the last earlier boot of that kind, or empty if that
@@ -123,17 +142,19 @@ struct RecoveryState {
   // Set from the operator's end of a verification until a checked boot ends without a loss. An old
   // disk then logs writes with its old confirmed time, so a purge fence may refuse their replay.
   bool may_have_backdated_writes = false;
-  // While is_layout_changing(): the synced positions of the stores that are not retired. Empty
-  // from a retirement until the new stores have the only copy of any data.
-  LogPositions layout_change_positions;
+  LogPositions unused_positions;  // Keeps the field order of format version 4.
+  // Those of the present exclusions, and of the last one of each node that has resumed.
+  std::map<Exclusion, Waiver> waivers;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
                   copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number,
-                  resumption_placement_epoch, active_witnesses, boots_by_witness, verified_boot_id,
+                  resumption_placement_epoch, active_witnesses, boots_by_witness, unused_boot_id,
                   unverified_spans, is_last_boot_checked, first_unchecked_sequences,
-                  missed_purge_state, may_have_backdated_writes, layout_change_positions)
+                  missed_purge_state, may_have_backdated_writes, unused_positions, waivers)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);
+  // Whether the disk was empty at start_boot(). Valid until `is_new` is cleared.
+  bool is_first_boot() const { return is_new && boots.back().boot_number == 1; }
   // Whether the disk has everything that it had at `witnessed`, or has been marked as lost since.
   // A boot that is no longer in the history counts as lost.
   bool includes_position(const DiskPosition& witnessed) const;

@@ -66,6 +66,20 @@ std::vector<ReplicatedSpan> list_replicated_spans(const cluster::ClusterMetadata
   return spans;
 }
 
+SpansByTable list_foreign_spans(const cluster::ClusterMetadata& metadata) {
+  SpansByTable spans;
+  for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
+    for (const auto& [table_name, table] : keyspace->tables) spans[table->table_id] = {TokenSpan{}};
+  }
+  for (const ReplicatedSpan& part : list_replicated_spans(metadata)) {
+    std::vector<TokenSpan>& table_spans = spans[part.table_id];
+    const TokenSpan remainder = table_spans.back();
+    table_spans.pop_back();
+    remainder.subtract_span(part.span, [&](TokenSpan span) { table_spans.push_back(span); });
+  }
+  return spans;
+}
+
 std::set<NodeId> list_replica_neighbors(const cluster::ClusterMetadata& metadata) {
   std::set<NodeId> neighbors;
   for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {

@@ -26,6 +26,8 @@ struct ReplicatedSpan {
 
 // Ordered by table id, then by token.
 std::vector<ReplicatedSpan> list_replicated_spans(const cluster::ClusterMetadata& metadata);
+// The tokens of each table that the local node does not replicate.
+SpansByTable list_foreign_spans(const cluster::ClusterMetadata& metadata);
 // The nodes with which the local node shares a range of any keyspace that has a table.
 std::set<NodeId> list_replica_neighbors(const cluster::ClusterMetadata& metadata);
 // The fraction of the local node's tokens, summed over all tables, that `peer` replicates too.

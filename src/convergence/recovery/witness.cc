@@ -35,6 +35,14 @@ bool has_unchecked_span(const RecoveryContext& context, NodeId peer) {
                              });
 }
 
+// A loss may have removed the delivered writes.
+std::map<Exclusion, Waiver> list_waivers(const RecoveryContext& context, NodeId peer) {
+  if (context.has_total_loss() || !context.state.losses.empty()) return {};
+  std::map<Exclusion, Waiver> waivers = context.state.waivers;
+  std::erase_if(waivers, [&](const auto& entry) { return entry.first.node != peer; });
+  return waivers;
+}
+
 }  // namespace
 
 void Witness::register_startup_handler() {
@@ -45,7 +53,6 @@ void Witness::register_startup_handler() {
 
 void Witness::start() {
   has_started_ = true;
-  handover_.start(std::bind_front(&Witness::wait_for_log_delivery, this));
   context_.rpc.register_call_handler<RelayRequest>(
       [this](rpc::Endpoint, RelayRequest request) { return handle_relay(request); });
   context_.rpc.register_call_handler<WitnessReportRequest>(
@@ -86,11 +93,6 @@ Task<> Witness::run_observation_loop() {
         spawn(observe_in_background(peer, cursors, std::move(progress)));
       }
     }
-    std::set<NodeId> live_neighbors = neighbors_;
-    std::erase_if(live_neighbors,
-                  [&](NodeId id) { return !context_.get_cluster().is_node_up(id); });
-    handover_.record_initial_neighbors(neighbors_);
-    handover_.request_handovers(neighbors_, live_neighbors);
     co_await sleep_for(kObservationPeriod);
     // Saves the local position also if no peer was observed.
     if (saves.get_pending_count() != 0) continue;
@@ -172,7 +174,6 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
   PeerState& state = peers_[peer];
   const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
   const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
-  const ObservationRun local_run = context_.state.boots.back().get_observation_run();
   Result<DiskPosition> response = co_await request_position(peer);
   if (!response && !state.first_failure_time) state.first_failure_time = get_monotonic_time();
   CO_ASSIGN_OR_RETURN(const DiskPosition position, std::move(response));
@@ -188,7 +189,6 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
     });
   }
   if (has_restarted) {
-    state.previous_boot_observation = state.last_observation;
     state.idle_progress.clear();
     state.rewound_positions.clear();
     state.has_requested_replay = false;
@@ -197,15 +197,12 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
     state.rewind_time = get_monotonic_time();
   }
   context_.state.witnessed_positions[peer] = position;
-  state.last_observation = {peer, position, context_.get_metadata()->get_local_node_id(),
-                            local_run};
   // Only with a peer can this node complete a quorum write that the others miss.
   for (const NodeId neighbor : neighbors_) {
     if (is_peer_absent(neighbor)) context_.active_witnesses[neighbor] = {};
   }
   context_.active_witnesses[peer] = position.get_observation_run();
-  context_.record_active_witnesses();
-  handover_.record_observation(peer, position);
+  context_.record_verification_progress();
   state.unconfirmed_cursors = std::move(cursors);
   if (!std::exchange(state.is_confirming, true)) state.confirmation.spawn(save_and_confirm(peer));
   co_return Result<>();
@@ -303,17 +300,8 @@ Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
   CO_RETURN_IF_ERROR(co_await observe_peer(request.node, co_await capture_cursors()));
   co_await track_log_wait(fence_peer(request.node));
   DiskPosition position = co_await context_.capture_position();
-  const ObservationRun local_run = position.get_observation_run();
-  FenceResponse response{context_.get_metadata()->get_epoch(),
-                         context_.purge.get_state(),
-                         context_.state.losses,
-                         std::move(position),
-                         handover_.list_inherited_observations(request.node),
-                         handover_.is_new_neighbor(request.node)};
-  if (const auto& observation = peers_[request.node].previous_boot_observation;
-      observation && observation->run == local_run) {
-    response.inherited_observations.push_back(*observation);
-  }
+  FenceResponse response{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
+                         context_.state.losses, std::move(position)};
   // A disk that is not verified yet may turn out to be old.
   if (!context_.unverified.is_empty()) response.losses.emplace_back();
   co_return response;
@@ -340,7 +328,7 @@ Task<Result<ReplayWaitResponse>> Witness::handle_replay_wait(ReplayWaitRequest r
     co_return make_error(ErrorCode::disk_full,
                          "the disk refuses writes, and has not been verified");
   }
-  co_return ReplayWaitResponse{needs_pull};
+  co_return ReplayWaitResponse{needs_pull, list_waivers(context_, request.node)};
 }
 
 Task<Result<ReplayWaitResponse>> Witness::handle_relay(RelayRequest request) {
@@ -376,12 +364,6 @@ Task<Result<WitnessReport>> Witness::handle_report(WitnessReportRequest request)
   }
   co_return WitnessReport{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
                           find_witnessed_position(request.peer)};
-}
-
-Task<Result<>> Witness::wait_for_log_delivery(NodeId peer) {
-  const Uuid cluster_id = context_.get_metadata()->get_topology().cluster_id;
-  CO_RETURN_IF_ERROR(co_await handle_delivery_wait({cluster_id, peer, /*is_log_only=*/true}));
-  co_return Result<>();
 }
 
 Task<bool> Witness::is_disk_full() {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "convergence/recovery/witness_handover.h"
+#include "convergence/recovery/recovery_context.h"
 #include "replication/catch_up/catch_up_service.h"
 
 namespace widecore::convergence {
@@ -14,8 +14,7 @@ namespace widecore::convergence {
 // since, it holds the catch-up cursors back, and sends them again if the peer restarts.
 class Witness {
  public:
-  Witness(RecoveryContext& context, WitnessHandover& handover)
-      : context_(context), handover_(handover) {}
+  explicit Witness(RecoveryContext& context) : context_(context) {}
 
   // Answers fences until start(), which a changed core count delays until the metadata has it.
   void register_startup_handler();
@@ -40,9 +39,6 @@ class Witness {
     Semaphore observation_mutex{1};
     // The end of the first failed observation since the last successful one.
     std::optional<MonotonicTime> first_failure_time;
-    // The last observations of the peer's present boot and of the boot before it, by this process.
-    std::optional<InheritedObservation> last_observation;
-    std::optional<InheritedObservation> previous_boot_observation;
     // From before the last observation, until that is saved.
     std::shared_ptr<const Cursors> unconfirmed_cursors;
     bool is_confirming = false;
@@ -88,14 +84,12 @@ class Witness {
   // Errors: not_ready: `deadline` has expired.
   Task<Result<>> wait_on_all_cores(
       std::function<bool(const replication::CatchUpService&)> is_delivered, MonotonicTime deadline);
-  Task<Result<>> wait_for_log_delivery(NodeId peer);
   Task<bool> is_disk_full();
   Task<Result<>> wait_for_restart_replay(NodeId peer, MonotonicTime deadline);
   Task<bool> holds_on_any_core(bool (replication::CatchUpService::*predicate)(NodeId) const,
                                NodeId peer);
 
   RecoveryContext& context_;
-  WitnessHandover& handover_;
   std::map<NodeId, PeerState> peers_;
   std::set<NodeId> neighbors_;  // As of the last period.
   std::multiset<MonotonicTime> log_wait_start_times_;

@@ -36,6 +36,8 @@ void SuspensionManager::start() {
 }
 
 Task<Result<>> SuspensionManager::resume_local_node() {
+  // The verification of the disk must know that no earlier process has ended the suspension.
+  CO_RETURN_IF_ERROR(co_await context_.pass_log_barrier());
   const auto metadata = context_.get_metadata();
   if (!is_local_node_suspended(*metadata)) co_return Result<>();
   if (co_await get_log_commit_duration() > kMaxResumptionCommitDuration) {

@@ -20,23 +20,6 @@ constexpr Duration kMinPollDelay = 1ms;
 constexpr Duration kReleasedRangeGuardTime = 10min;
 constexpr Duration kMissedCleanupRetryDelay = 5s;
 
-using SpansByTable = std::map<TableId, std::vector<TokenSpan>>;
-
-// Returns the tokens of each table that the local node does not replicate.
-SpansByTable list_foreign_spans(const cluster::ClusterMetadata& metadata) {
-  SpansByTable spans;
-  for (const auto& [keyspace_name, keyspace] : metadata.get_schema().keyspaces) {
-    for (const auto& [table_name, table] : keyspace->tables) spans[table->table_id] = {TokenSpan{}};
-  }
-  for (const ReplicatedSpan& part : list_replicated_spans(metadata)) {
-    std::vector<TokenSpan>& table_spans = spans[part.table_id];
-    const TokenSpan remainder = table_spans.back();
-    table_spans.pop_back();
-    remainder.subtract_span(part.span, [&](TokenSpan span) { table_spans.push_back(span); });
-  }
-  return spans;
-}
-
 bool has_stable_ranges(const cluster::ClusterMetadata& metadata) {
   const cluster::Topology& topology = metadata.get_topology();
   return !topology.transition && topology.is_active(metadata.get_local_node_id());

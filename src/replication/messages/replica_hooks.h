@@ -42,9 +42,7 @@ class RecoveryHooks {
   }
   // False while this core and the reachable replicas of `token` may all lack a schema change that
   // has succeeded, so that their agreement on the schema proves nothing.
-  virtual bool can_coordinate_quorum_writes(TableId /*table_id*/, Token /*token*/) const {
-    return true;
-  }
+  virtual bool can_join_write_quorums(TableId /*table_id*/, Token /*token*/) const { return true; }
   // True while the disk may be from before a purge round. Its rebuild then needs the replay of the
   // backlog, so only the free disk space limits the backlog's size.
   virtual bool should_retain_backlog() const { return false; }

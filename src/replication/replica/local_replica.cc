@@ -89,6 +89,10 @@ void LocalReplica::handle_write(const rpc::Responder& responder, Bytes payload) 
     gate_.follow_sender(responder.get_source(), versions);
     const Result<> admission = gate_.check_write(write->mutation.key.table_id, versions);
     if (!admission) return responder.send_error(admission.error());
+    if (const PartitionKey& key = write->mutation.key;
+        !recovery_hooks_->can_join_write_quorums(key.table_id, key.token)) [[unlikely]] {
+      return responder.send_error({ErrorCode::not_ready, "the replica's disk may be an old copy"});
+    }
   }
   const Result<LogSequence> sequence = submit_write(*write, this);
   if (!sequence) return responder.send_error(sequence.error());

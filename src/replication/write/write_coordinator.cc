@@ -61,8 +61,8 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(
       planner_.plan_request(replica_map, mutation.key, options, Operation::write, plan));
-  if (!local_replica_.get_recovery_hooks().can_coordinate_quorum_writes(mutation.key.table_id,
-                                                                        mutation.key.token) &&
+  if (!local_replica_.get_recovery_hooks().can_join_write_quorums(mutation.key.table_id,
+                                                                  mutation.key.token) &&
       !is_single_replica_level(options.consistency)) [[unlikely]] {
     co_return make_error(ErrorCode::not_ready,
                          "the disk of this node may be an old copy, and the replicas that can "

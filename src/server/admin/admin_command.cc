@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "server/admin/confirm_disks_command.h"
+
 namespace widecore::server {
 
 std::span<const AdminCommand> get_admin_commands() {
@@ -12,6 +14,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_check_ready_command(),
       make_check_safe_to_stop_command(),
       make_drain_command(),
+      make_confirm_disks_command(),
       make_accept_data_loss_command(),
       make_decommission_command(),
       make_remove_node_command(),

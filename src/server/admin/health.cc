@@ -52,9 +52,11 @@ struct HealthQuery {
 };
 
 // All nodes may gain ranges at once, and serve their present ones meanwhile.
-bool is_recovering_current_range(CoreServices& services) {
+bool is_recovering_current_range(CoreServices& services, Readiness readiness) {
   const convergence::RecoveryStatus status = services.recovery->get_status();
-  if (!status.is_verified || !status.is_recovering()) return status.is_recovering();
+  const bool may_wait = readiness == Readiness::serves_clients && status.awaits_only_down_replicas;
+  if (!status.is_verified && !may_wait) return true;
+  if (status.lost_span_count == 0) return false;
   const auto spans = convergence::list_replicated_spans(*services.cluster->get_metadata());
   const auto is_gained = [&](const convergence::Loss& loss) {
     const auto parts = convergence::find_overlapping_spans(spans, loss);
@@ -63,12 +65,12 @@ bool is_recovering_current_range(CoreServices& services) {
   return !std::ranges::all_of(services.recovery->get_context().state.losses, is_gained);
 }
 
-// Returns text such as "is starting", unless the node answers reads of all of its ranges.
-std::optional<std::string> find_reason_for_not_serving(Node& node) {
+// Returns text such as "is starting", unless the node answers reads of the ranges of `readiness`.
+std::optional<std::string> find_reason_for_not_serving(Node& node, Readiness readiness) {
   if (node.get_state() != NodeState::serving) {
     return fmt::format("is {}", get_node_state_name(node.get_state()));
   }
-  if (is_recovering_current_range(node.get_services())) return "is recovering data";
+  if (is_recovering_current_range(node.get_services(), readiness)) return "is recovering data";
   const ClusterMetadata& metadata = *node.get_services().cluster->get_metadata();
   if (!metadata.get_topology().is_active(metadata.get_local_node_id())) {
     return "is suspended or removed";
@@ -102,7 +104,8 @@ Task<std::optional<std::string>> find_storage_problem(Node& node) {
 
 Task<NodeHealth> assess_local_health(Node& node) {
   NodeHealth health;
-  if (std::optional<std::string> reason = find_reason_for_not_serving(node)) {
+  if (std::optional<std::string> reason =
+          find_reason_for_not_serving(node, Readiness::serves_all_ranges)) {
     health.problems.push_back(std::move(*reason));
   } else if (node.get_services().recovery->get_status().is_recovering()) {
     health.problems.emplace_back("is copying the ranges that it gains");
@@ -292,8 +295,9 @@ Task<std::map<NodeId, std::set<NodeId>>> find_broken_links(Node& node,
 
 }  // namespace
 
-Task<std::optional<std::string>> find_unreadiness_reason(Node& node) {
-  if (std::optional<std::string> reason = find_reason_for_not_serving(node)) co_return reason;
+Task<std::optional<std::string>> find_unreadiness_reason(Node& node, Readiness readiness) {
+  if (std::optional<std::string> reason = find_reason_for_not_serving(node, readiness))
+    co_return reason;
   if (auto problem = node.get_services().clock->find_write_problem()) co_return problem;
   // The disks of a cluster fill together, and clients still need contact points for their reads.
   if (std::ranges::none_of(co_await list_store_statistics(node),

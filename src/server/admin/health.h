@@ -18,11 +18,16 @@ struct HealthReport {
   bool has_avoidable_hazard = false;
 };
 
+enum class Readiness : uint8_t {
+  serves_all_ranges,
+  serves_clients,  // Some ranges, but not all, may wait for a down replica to verify the disk.
+};
+
 // Both run on core 0. Call the first once, after the node has joined its cluster.
 void register_health_handler(Node& node);
 Task<HealthReport> assess_health(Node& node);
-// Returns text such as "is starting", unless the node answers for all of its ranges, its clock
-// may date writes, and its commit log has no I/O error. A node with a full disk is ready.
-Task<std::optional<std::string>> find_unreadiness_reason(Node& node);
+// Returns text such as "is starting", unless the node answers for the ranges of `readiness`, its
+// clock may date writes, and its commit log has no I/O error. A node with a full disk is ready.
+Task<std::optional<std::string>> find_unreadiness_reason(Node& node, Readiness readiness);
 
 }  // namespace widecore::server

@@ -166,7 +166,8 @@ std::string format_status(const Json& status) {
 }
 
 Task<Result<Json>> execute_check_ready(AdminCall& call) {
-  if (const std::optional<std::string> reason = co_await find_unreadiness_reason(call.node)) {
+  if (const std::optional<std::string> reason =
+          co_await find_unreadiness_reason(call.node, Readiness::serves_all_ranges)) {
     co_return make_error(ErrorCode::not_ready, "the node {}", *reason);
   }
   co_return Json::object();

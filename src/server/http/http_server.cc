@@ -185,7 +185,8 @@ Task<> serve_connection(Node& node, AcceptedConnection connection,
     co_await run_on_all_cores([] {});
     append_http_text_response(socket.get_output(), 200, "every core responds");
   } else if (request->path == "/ready" && request->method == "GET") {
-    const std::optional<std::string> reason = co_await find_unreadiness_reason(node);
+    const std::optional<std::string> reason =
+        co_await find_unreadiness_reason(node, Readiness::serves_clients);
     append_http_text_response(socket.get_output(), reason ? 503 : 200,
                               "the node " + reason.value_or("is ready"));
   } else {

@@ -19,10 +19,9 @@ namespace {
 
 constexpr Duration kRecoveryTimeout = 120s;
 constexpr Duration kPollInterval = 10ms;
-// An idle witness observes four peers a second, and a cluster has at most seven nodes.
-constexpr Duration kObservationDelay = 2500ms;
-// After a pause of 5 s, or once all of its peers are down, a witness verifies no disk alone.
-constexpr Duration kWitnessAbsenceDuration = 6s;
+// Long enough for a suspension, and for the waivers that follow it.
+constexpr Duration kSuspendingAbsence = 16s;
+constexpr size_t kMinNodeCountForSuspensions = 5;
 constexpr int kLostKeyCount = 8;
 constexpr std::string_view kLostBacklogWaitReason =
     "this disk predates a purge round, has lost the backlog of later writes, and has rows that no "
@@ -102,8 +101,8 @@ Result<> DiskLossInjector::inject_loss(FaultKind kind) {
     corrupt_disk();
     return {};
   }
-  if (settings_.has_topology_changes() || random_.draw_bool(0.6)) return roll_back_recent_writes();
-  return random_.draw_bool(0.6) ? roll_back_observed_writes() : roll_back_without_running_witness();
+  if (random_.draw_bool(0.5)) return roll_back_beside_lagging_nodes();
+  return roll_back_during_faults();
 }
 
 Result<> DiskLossInjector::wipe_disk() {
@@ -153,28 +152,34 @@ void DiskLossInjector::corrupt_disk() {
   faults_.keep_node_down(affected_node_);
 }
 
-// Any one peer may be the only witness of the last writes, so all are reachable from the node's
-// start to its verification.
-Result<> DiskLossInjector::roll_back_recent_writes() {
-  SimulatedMachine& machine = get_affected_machine();
+// Only a crash of the process leaves the position file.
+void DiskLossInjector::stop_node(size_t node) {
+  SimulatedMachine& machine = cluster_.get_machine(node);
+  random_.draw_bool(0.3) ? machine.kill_process() : machine.cut_power();
+}
+
+void DiskLossInjector::restore_old_disk() {
   last_loss_time_ = simulation_.get_elapsed_time();
-  machine.cut_power();
-  RETURN_IF_ERROR(faults_.end_all_faults());
-  RETURN_IF_ERROR(wait_until("start of all witnesses", [&] {
-    if (machine.is_running()) machine.cut_power();
-    return std::ranges::all_of(cluster_.list_active_nodes(), [this](size_t node) {
-      return node == affected_node_ || cluster_.is_witness(node) || cluster_.is_non_member(node);
-    });
-  }));
+  stop_node(affected_node_);
   if (may_copy_have_former_identity()) {
     log_info("node{} keeps its disk, because the copy precedes its removal", affected_node_);
     copy_disk(affected_node_);
   }
-  machine.get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
+  log_info("restoring the old disk of node{}", affected_node_);
+  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
+}
+
+// The other faults go on, and any number of peers may stop too.
+Result<> DiskLossInjector::roll_back_during_faults() {
+  restore_old_disk();
+  const double stop_probability = draw_element(random_, {0.0, 0.0, 0.5});
+  for (const size_t node : cluster_.list_active_nodes()) {
+    if (node == affected_node_ || !random_.draw_bool(stop_probability)) continue;
+    stop_node(node);
+    faults_.keep_node_down(node);
+  }
   cluster_.start_node(affected_node_);
-  return wait_until("verification after a rollback", [this] {
-    return cluster_.is_verified(affected_node_) || cluster_.is_non_member(affected_node_);
-  });
+  return {};
 }
 
 // The copy that goes on lacks the last writes of the other, as after a rollback.
@@ -194,60 +199,69 @@ Result<> DiskLossInjector::clone_disk() {
   return outcome;
 }
 
-// Every peer is a witness of all lost writes, so any number of them may be unreachable.
-Result<> DiskLossInjector::roll_back_observed_writes() {
-  RETURN_IF_ERROR(settle_cluster());
-  simulation_.run_for(kObservationDelay);
-  last_loss_time_ = simulation_.get_elapsed_time();
-  get_affected_machine().cut_power();
-  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
-  for (const size_t node : cluster_.list_active_nodes()) {
-    if (node == affected_node_ || random_.draw_bool(0.4)) continue;
-    cluster_.get_machine(node).cut_power();
-    faults_.keep_node_down(node);
-  }
-  cluster_.start_node(affected_node_);
-  return {};
+// Isolates a node until it is suspended, and copies the disk, which then has the waivers. The
+// suspension may end before the writes that the rollback loses, which makes those waivers void.
+Result<> DiskLossInjector::copy_disk_during_suspension(size_t absent_node) {
+  RETURN_IF_ERROR(faults_.end_all_faults());
+  log_info("node{} is absent until its suspension", absent_node);
+  cluster_.isolate_node(absent_node);
+  faults_.get_cold_keys().start_writes(kLostKeyCount, affected_node_);
+  simulation_.run_for(kSuspendingAbsence);
+  if (random_.draw_bool(0.8)) copy_disk(affected_node_);
+  if (random_.draw_bool(0.3)) return {};
+  cluster_.reset_internode_connections(absent_node);
+  cluster_.end_isolations();
+  return faults_.write_cold_keys_until(draw_duration(random_, 2s, 8s), [] { return false; });
 }
 
-// One peer misses the last writes, and restarts or resumes beside the old disk while their holders
-// are down.
-Result<> DiskLossInjector::roll_back_without_running_witness() {
-  const std::vector<size_t> nodes = cluster_.list_active_nodes();
-  const size_t lagging_node = nodes[random_.draw_below(nodes.size())];
-  SimulatedMachine& lagging_machine = cluster_.get_machine(lagging_node);
-  using enum FaultKind;
-  // In a cluster of three, an isolated witness cannot tell that its peers keep running.
-  FaultKind absence = draw_element(random_, {power_loss, pause, isolation});
-  if (lagging_node == affected_node_ || (absence == isolation && nodes.size() < 4))
-    absence = power_loss;
-  log_info("node{} misses the lost writes: {}", lagging_node, get_fault_name(absence));
-  if (absence == isolation) RETURN_IF_ERROR(settle_cluster());
-  if (absence == power_loss) {
-    lagging_machine.cut_power();
-  } else {
-    // The copy then names the absent process as a witness.
+// A minority of the replicas misses the last writes, and is reachable for the old disk while their
+// holders are not.
+Result<> DiskLossInjector::roll_back_beside_lagging_nodes() {
+  std::vector<size_t> peers = cluster_.list_active_nodes();
+  std::erase(peers, affected_node_);
+  std::ranges::shuffle(peers, random_);
+  const size_t lagging_count = std::min<size_t>(settings_.replication_factor / 2, peers.size() - 1);
+  const std::span lagging_nodes = std::span(peers).first(lagging_count);
+  std::span holders = std::span(peers).subspan(lagging_count);
+  if (peers.size() + 1 >= kMinNodeCountForSuspensions && random_.draw_bool(0.6)) {
+    RETURN_IF_ERROR(
+        copy_disk_during_suspension(random_.draw_bool(0.6) ? holders[0] : affected_node_));
+    // A waiver counts only with the metadata quorum.
+    holders = holders.first(lagging_count);
+  } else if (random_.draw_bool(0.7)) {
     copy_disk(affected_node_);
-    absence == pause ? lagging_machine.pause_process() : cluster_.isolate_node(lagging_node);
-    simulation_.run_for(kWitnessAbsenceDuration);
   }
+
+  using enum FaultKind;
+  const FaultKind absence = draw_element(random_, {power_loss, pause, isolation, isolation});
+  log_info("nodes {} miss the lost writes: {}", fmt::join(lagging_nodes, ", "),
+           get_fault_name(absence));
+  for (const size_t node : lagging_nodes) {
+    if (absence == power_loss) stop_node(node);
+    if (absence == pause) cluster_.get_machine(node).pause_process();
+    if (absence == isolation) cluster_.isolate_node(node);
+  }
+  simulation_.run_for(draw_duration(random_, 1ms, 8s));
   faults_.get_cold_keys().start_writes(kLostKeyCount, affected_node_);
   faults_.run_burst({.window = 4 * settings_.get_operation_latency(), .write_fraction = 1});
-  simulation_.run_for(16 * settings_.get_operation_latency());
-  last_loss_time_ = simulation_.get_elapsed_time();
-  // Otherwise it still receives the writes.
-  cluster_.reset_internode_connections(lagging_node);
-  for (const size_t node : nodes) {
-    if (node != lagging_node) cluster_.get_machine(node).cut_power();
-  }
-  lagging_machine.resume_process();
+  simulation_.run_for(16 * settings_.get_operation_latency() + draw_duration(random_, 1ms, 3s));
+
+  restore_old_disk();
+  // Otherwise they still receive the writes.
+  for (const size_t node : lagging_nodes) cluster_.reset_internode_connections(node);
   cluster_.end_isolations();
-  get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
-  for (const size_t node : {affected_node_, lagging_node}) cluster_.start_node(node);
-  // Without the delay, a holder can start at the same time as the old disk.
-  if (absence != power_loss || random_.draw_bool(0.5))
-    simulation_.run_for(draw_duration(random_, 500ms, 8s));
-  for (const size_t node : nodes) faults_.keep_node_down(node);
+  for (const size_t node : holders) {
+    random_.draw_bool(0.7) ? stop_node(node) : cluster_.isolate_node(node);
+  }
+  for (const size_t node : lagging_nodes) {
+    cluster_.get_machine(node).resume_process();
+    cluster_.start_node(node);
+  }
+  cluster_.start_node(affected_node_);
+  // After a short delay, a holder starts at the same time as the old disk.
+  simulation_.run_for(draw_element<Duration>(random_, {1ms, 1s, 8s, 14s}));
+  cluster_.end_isolations();
+  for (const size_t node : holders) faults_.keep_node_down(node);
   return {};
 }
 

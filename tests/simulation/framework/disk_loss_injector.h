@@ -10,9 +10,8 @@ namespace widecore::simulation {
 
 class FaultInjector;
 
-// Injects the faults that lose data. It never destroys the last copy of an acknowledged write, and
-// never hides a loss from a witness that keeps running, so the history check needs no exception for
-// either case.
+// Injects the faults that lose data. It never destroys the last copy of an acknowledged write, so
+// the history check needs no exception for that case.
 class DiskLossInjector {
  public:
   DiskLossInjector(FaultInjector& faults, TestCluster& cluster, Workload& workload,
@@ -54,9 +53,11 @@ class DiskLossInjector {
   Result<> wipe_disk();
   Result<> start_stalled_writes();
   void corrupt_disk();
-  Result<> roll_back_recent_writes();
-  Result<> roll_back_observed_writes();
-  Result<> roll_back_without_running_witness();
+  void stop_node(size_t node);
+  void restore_old_disk();
+  Result<> roll_back_during_faults();
+  Result<> copy_disk_during_suspension(size_t absent_node);
+  Result<> roll_back_beside_lagging_nodes();
   Result<> clone_disk();
   Result<> damage_several_disks();
   void damage_stopped_node(size_t node, bool may_wipe_disk);

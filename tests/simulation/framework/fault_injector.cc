@@ -106,6 +106,7 @@ Result<> FaultInjector::restart_exited_nodes() {
     cluster_.start_node(node);
   }
   cluster_.force_takeovers_beside_stopped_nodes();
+  cluster_.confirm_disks_beside_lost_nodes();
   return {};
 }
 

@@ -12,6 +12,8 @@
 namespace widecore::simulation {
 namespace {
 
+// Until then, a restarted node may still be verified with a waiver.
+constexpr Duration kConfirmationDelay = 10s;
 constexpr size_t kSeedNodeCount = 3;
 
 }  // namespace
@@ -158,6 +160,7 @@ void TestCluster::start_node(size_t index) {
   if (member.machine->is_running() || member.is_retired) return;
   member.node = nullptr;
   member.is_terminating = false;
+  member.start_time = simulation_.get_elapsed_time();
   // No cluster exists at the first start of the lowest seed, so tests need not wait for one.
   std::optional<Duration> founding_delay;
   if (index == 0 && !std::exchange(has_founder_started_, true) && members_.size() > 1) {
@@ -185,6 +188,32 @@ void TestCluster::force_takeovers_beside_stopped_nodes() {
     if (member.machine->is_running() && member.node != nullptr && member.first_core->cluster) {
       member.first_core->cluster->get_start_progress().force_takeover();
     }
+  }
+}
+
+// No seed both loses a node and restores a disk from a copy, so the confirmation is true.
+void TestCluster::confirm_disks_beside_lost_nodes() {
+  if (settings_.has_disk_loss_faults()) return;
+  const auto is_lost = [this](const cluster::NodeInfo& node) {
+    const auto is_retired = [&](size_t index) {
+      return !is_active(index) && is_same_node(node, index);
+    };
+    return node.state == cluster::MemberState::removing ||
+           (node.is_participant() &&
+            std::ranges::any_of(std::views::iota(size_t{0}, members_.size()), is_retired));
+  };
+  for (const size_t index : list_active_nodes()) {
+    const server::CoreServices* services = find_started_services(index);
+    if (services == nullptr ||
+        simulation_.get_elapsed_time() < members_[index].start_time + kConfirmationDelay ||
+        std::ranges::none_of(services->cluster->get_metadata()->get_nodes(), is_lost)) {
+      continue;
+    }
+    get_machine(index).spawn_task([services]() -> Task<> {
+      services->cluster->confirm_disk();
+      services->recovery->trust_disk();
+      co_return;
+    });
   }
 }
 

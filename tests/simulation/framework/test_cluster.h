@@ -51,6 +51,8 @@ class TestCluster {
   void start_all_nodes();
   // While a node is stopped, ends the waits of moved nodes for it, as an operator would.
   void force_takeovers_beside_stopped_nodes();
+  // Ends the waits of rebooted nodes for one that will not return, as an operator would.
+  void confirm_disks_beside_lost_nodes();
   // Sends SIGTERM.
   void terminate_node(size_t index);
   void reset_internode_connections(size_t index);
@@ -98,6 +100,7 @@ class TestCluster {
     bool is_retired = false;
     bool is_terminating = false;
     std::optional<Uuid> host_id{};
+    Duration start_time{};
   };
 
   void add_machine(uint32_t core_count);

@@ -598,7 +598,10 @@ class MinorityClockTest : public testing::Test {
   std::string get_unreadiness_reason(size_t node) {
     return simulation
         .run_task(cluster.get_machine(node),
-                  [&] { return server::find_unreadiness_reason(cluster.get_node(node)); })
+                  [&] {
+                    return server::find_unreadiness_reason(cluster.get_node(node),
+                                                           server::Readiness::serves_clients);
+                  })
         .value_or("");
   }
 

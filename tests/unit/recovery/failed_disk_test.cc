@@ -71,7 +71,8 @@ class FailedDiskTest : public RepairFixture {
   void check_healthy_nodes_restart(std::optional<ErrorCode> truncation_error = std::nullopt) {
     for (const size_t index : {1, 2, 1, 2}) {
       ASSERT_OK(write_key(index, "late"));
-      restart_node(index);
+      // A stalled witness cannot replay, which a rebooted node would wait for.
+      get_disk_options().min_latency == 1h ? restart_process(index) : restart_node(index);
       ASSERT_NO_FATAL_FAILURE(wait_for_recovery(index));
     }
     EXPECT_EQ(get_error_code(change_schema(1, TruncateTable{{"ks", "rows"}})), truncation_error);
@@ -264,6 +265,7 @@ TEST_F(FailedDiskTest, FullNodeThatMissedWritesRestartsAndVotesButServesOnlyOnce
   machines_[2]->cut_power();
   EXPECT_OK(change_schema(0, CreateKeyspace{"other", replication_}));
   get_disk_options().capacity_bytes = 1_GiB;
+  restart_node(2);
   wait_for_recovery(0);
   EXPECT_EQ(read_from_store(0, "missed"), row_);
 }

@@ -170,8 +170,8 @@ TEST_F(RecoveryTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
       ASSERT_OK(write_at_quorum(coordinator, key));
       simulation_.run_for(5ms);
       restore_disk(snapshot);
-      if (does_witness_crash) restart_node(0);
-      restart_and_watch_key(key, /*accepts_missing_replica=*/does_witness_crash);
+      if (does_witness_crash) restart_process(0);
+      restart_and_watch_key(key, /*accepts_missing_replica=*/true);
       EXPECT_EQ(count_disk_losses(), 0);
     }
   }
@@ -269,6 +269,7 @@ TEST_F(RecoveryTest, DamageToTheLastLogBatchIsDetectedWhileTheOtherHolderIsDown)
 }
 
 TEST_F(RecoveryTest, NodeWithATornWriteServesWhileOnePeerIsDead) {
+  configuration_.assume_no_disk_rollback = true;
   machines_[2]->cut_power();
   get_disk().get_options().min_latency = get_disk().get_options().max_latency = 1ms;
   const ByteBuffer row = storage::encode_changes({{.position = storage::make_row_position(0, 0),
@@ -286,6 +287,7 @@ TEST_F(RecoveryTest, NodeWithATornWriteServesWhileOnePeerIsDead) {
 }
 
 TEST_F(RecoveryTest, NodeWhoseDiskWasFullServesSoonAfterARestart) {
+  configuration_.assume_no_disk_rollback = true;
   machines_[2]->cut_power();
   get_disk().get_options().capacity_bytes = get_disk().get_used_bytes();
   int key_count = 0;
@@ -623,6 +625,8 @@ TEST_F(OldDiskWithoutCursorsTest, KeepsALaterWriteThatNoLogHolds) {
 class RepeatedRollbackTest : public OldDiskWithoutCursorsTest {
  protected:
   void SetUp() override {
+    // The boot of the copy must count as verified, although node 2 is down.
+    configuration_.assume_no_disk_rollback = true;
     OldDiskWithoutCursorsTest::SetUp();
     write_to_store(1, "deleted later", row_);
     const auto snapshot = get_disk().take_snapshot();
@@ -639,7 +643,7 @@ class RepeatedRollbackTest : public OldDiskWithoutCursorsTest {
 
 TEST_F(RepeatedRollbackTest, DropsRowsOfTheCopyThatNoLogHolds) {
   restart_without_cursors();
-  EXPECT_FALSE(get_status().is_recovering());
+  EXPECT_FALSE(get_status().is_recovering()) << get_status().wait_reason;
   for (const size_t index : {0, 1, 2}) EXPECT_NE(read_from_store(index, "deleted later"), row_);
 }
 

@@ -48,6 +48,11 @@ void RepairFixture::restart_node(size_t index) {
   wait_until_serving();
 }
 
+void RepairFixture::restart_process(size_t index) {
+  machines_[index]->kill_process();
+  restart_node(index);
+}
+
 void RepairFixture::restart_with_forced_takeover(size_t index) {
   start_node(index);
   simulation_.run_for(5s);

@@ -19,6 +19,8 @@ class RepairFixture : public testing::Test {
   void start_node(size_t index);
   // Cuts the power if the node is running, and waits until all nodes see each other.
   void restart_node(size_t index);
+  // Like restart_node(), without a reboot, so that the position file remains.
+  void restart_process(size_t index);
   // Like restart_node(), for an empty node whose start waits for the operator.
   void restart_with_forced_takeover(size_t index);
 

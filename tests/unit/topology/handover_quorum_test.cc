@@ -49,7 +49,7 @@ TEST_F(SuspendedGainerTest, HandoverWaitsForTheCopyOfAResumedNode) {
   }
   write_all_keys(2);
   simulation_.run_for(20s);
-  stop_node(kGainingNode);
+  kill_node(kGainingNode);
   start_decommission();
   simulation_.run_for(30s);
   ASSERT_THAT(describe_transition(), HasSubstr("handing ranges over"));
@@ -94,10 +94,10 @@ using SourceQuorumTest = SafetyFixture;
 TEST_F(SourceQuorumTest, DeadAndSuspendedReplicasOfTwoDatacentersCountTogether) {
   start_datacenters(3, 2, make_settings(1, 2));
   const NodeId dead_id = get_node_id(2);
-  stop_node(3);
+  kill_node(3);
   write_all_keys(1);
   stop_node(2);
-  stop_node(4);
+  kill_node(4);
   start_node(3);
   simulation_.run_for(20s);
   ASSERT_EQ(get_error_code(execute_change(0, cluster::RemoveNodes{{dead_id}})),

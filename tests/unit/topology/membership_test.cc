@@ -519,7 +519,7 @@ TEST_F(MembershipTest, SuspensionKeepsAQuorumInEachDatacenter) {
   replication_ = {ReplicationStrategy::network_topology, 0, {{"east", 3}, {"west", 3}}};
   start_with_data(7);
   const cluster::DecommissionNode decommission{get_node_id(3)};
-  stop_node(5);
+  kill_node(5);
   stop_node(6);
   // Four of the six replicas are up, but a LOCAL_QUORUM write may be only on the other two.
   const Result<> refusal = execute_change(3, decommission);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "replication/catch_up/catch_up_service.h"
 #include "unit/topology/safety_fixture.h"
 
@@ -26,6 +24,13 @@ class RebuildDuringRemovalTest : public SafetyFixture {
     start_replacement(kDeadNode);
     simulation_.partition_machines(*machines_[kReplacement], *machines_[kIntactNode]);
     ASSERT_TRUE(simulation_.run_until([&] { return get_topology().is_moving_data(); }, 1min));
+  }
+  void wait_for_waiver(size_t index) {
+    const auto& waivers = first_cores_[index]->recovery->get_context().state.waivers;
+    const convergence::Exclusion removal{dead_id_, get_topology().transition->start_epoch};
+    ASSERT_TRUE(simulation_.run_until([&] { return waivers.contains(removal); }, 1min));
+    ASSERT_OK(run_on_node(index, 0,
+                          [](auto& node) { return node.recovery->get_context().save_state(); }));
   }
   void cancel_replacement() {
     ASSERT_OK(execute_change(0, cluster::CancelTransition{get_topology().transition->start_epoch}));
@@ -99,6 +104,7 @@ TEST_F(RebuildDuringRemovalTest, RebuildWaitsIfOnlyTheDeadNodeMayHaveAWrite) {
 
 TEST_F(RebuildDuringRemovalTest, ReplacementEndsOnlyWhenTheLossIsAccepted) {
   lose_second_copy();
+  for (const size_t index : {kIntactNode, kDamagedNode}) confirm_disk(index);
   start_replacement(kDeadNode);
   simulation_.run_for(1min);
   ASSERT_THAT(describe_transition(), HasSubstr("too few replicas are intact"));
@@ -136,6 +142,7 @@ TEST_F(RebuildDuringRemovalTest, DamagedCursorFileMarksTheDeadNode) {
   stop_node(kDeadNode);
   write_all_keys(1, kDamagedNode);
   start_stalled_replacement();
+  wait_for_waiver(kDamagedNode);
   machines_[kDamagedNode]->cut_power();
   machines_[kDamagedNode]->get_disk().corrupt_byte(get_cursor_path("/data/core0"), 14);
   start_node(kDamagedNode);
@@ -144,80 +151,84 @@ TEST_F(RebuildDuringRemovalTest, DamagedCursorFileMarksTheDeadNode) {
 }
 
 // Only the dead node has the last writes, and knows that the damaged one is rolled back.
-class RollbackDuringRemovalTest : public RebuildDuringRemovalTest {
+class RollbackDuringRemovalTest : public RebuildDuringRemovalTest,
+                                  public WithPositionFileParameter {
  protected:
   void SetUp() override {
     RebuildDuringRemovalTest::SetUp();
     write_all_keys(1, kDamagedNode);
-    stop_node(kIntactNode);
+    kill_node(kIntactNode);
     simulation_.run_for(20s);
     const auto old_disk = machines_[kDamagedNode]->get_disk().take_snapshot();
     write_all_keys(2, kDeadNode);
     simulation_.run_for(5s);
     machines_[kDeadNode]->cut_power();
-    machines_[kDamagedNode]->cut_power();
-    machines_[kDamagedNode]->get_disk().restore_snapshot(old_disk);
+    restore_disk(kDamagedNode, old_disk, GetParam());
     start_node(kIntactNode);
     start_node(kDamagedNode);
     simulation_.run_for(20s);
   }
 
+  void expect_reads_to_fail() {
+    for (const size_t index : {kDamagedNode, kIntactNode}) {
+      EXPECT_EQ(count_failed_reads(index, ConsistencyLevel::quorum, 2), kKeyCount);
+    }
+  }
   void expect_reads_to_wait_for_dead_node() {
+    simulation_.run_for(2s);
     EXPECT_THAT(first_cores_[kDamagedNode]->recovery->get_status().wait_reason,
                 HasSubstr("10.0.0.7:7000 is down"));
-    EXPECT_EQ(count_failed_reads(kDamagedNode, ConsistencyLevel::quorum, 2), kKeyCount);
+    expect_reads_to_fail();
     start_node(kDeadNode);
     for (const size_t index : {kDeadNode, kDamagedNode, kIntactNode}) wait_for_recovery(index);
     EXPECT_EQ(count_failed_reads(kDamagedNode, ConsistencyLevel::quorum, 2), 0);
   }
 };
 
-TEST_F(RollbackDuringRemovalTest, CancellationResumesTheVerification) {
+TEST_P(RollbackDuringRemovalTest, NoReadBeforeOrAfterTheCancellationMissesAWrite) {
   start_stalled_replacement();
-  wait_for_recovery(kDamagedNode);
-  wait_for_recovery(kIntactNode);
+  machines_[kReplacement]->cut_power();
+  simulation_.run_for(20s);
+  EXPECT_THAT(first_cores_[kDamagedNode]->recovery->get_status().wait_reason,
+              HasSubstr("is being removed"));
+  expect_reads_to_fail();
   cancel_replacement();
+  expect_reads_to_fail();
   expect_reads_to_wait_for_dead_node();
 }
 
-TEST_F(RollbackDuringRemovalTest, RestartsBeforeTheCancellationVerifyNoDisk) {
+TEST_P(RollbackDuringRemovalTest, RestartsBeforeTheCancellationVerifyNoDisk) {
   start_stalled_replacement();
   machines_[kReplacement]->cut_power();
   for (const size_t index : {kDamagedNode, kIntactNode}) {
     simulation_.run_for(20s);
+    kill_node(index);
+    start_node(index);
+    simulation_.run_for(20s);
+    expect_reads_to_fail();
     stop_node(index);
     start_node(index);
-    wait_for_recovery(index);
   }
+  simulation_.run_for(20s);
   cancel_replacement();
   expect_reads_to_wait_for_dead_node();
 }
 
-TEST_F(RollbackDuringRemovalTest, CompletedReplacementEndsTheVerification) {
+TEST_P(RollbackDuringRemovalTest, ReplacementEndsOnlyWhenTheLossIsAccepted) {
   start_replacement(kDeadNode);
+  simulation_.run_for(1min);
+  ASSERT_TRUE(get_topology().is_moving_data());
+  expect_reads_to_fail();
+  accept_data_loss(kDamagedNode);
   wait_for_recovery(kReplacement);
   wait_for_transition();
-  simulation_.run_for(5s);
-  for (const size_t index : {kReplacement, kDamagedNode}) stop_node(index);
-  start_node(kDamagedNode);
-  wait_for_recovery(kDamagedNode);
 }
 
-// A known issue: the replacement copies only from replicas that serve reads.
-TEST_F(RollbackDuringRemovalTest, KnownIssueReadBeforeTheCancellationMissesAWrite) {
-  start_stalled_replacement();
-  machines_[kReplacement]->cut_power();
-  simulation_.run_for(20s);
-  const Result<std::string> partition = read_partition(kDamagedNode, 0, ConsistencyLevel::quorum);
-  cancel_replacement();
-  const bool is_stale = partition && *partition == make_partition(0, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
-}
+INSTANTIATE_POSITION_FILE_TESTS(RollbackDuringRemovalTest);
 
 using RestartDuringRemovalTest = SafetyFixture;
 
-// Provisional spans are saved as unverified, so a continuous witness does not verify them.
-TEST_F(RestartDuringRemovalTest, KnownIssueSecondRestartWaitsForTheOtherDatacenter) {
+TEST_F(RestartDuringRemovalTest, SecondRestartNeedsNoOtherDatacenter) {
   // Node 6 is no replica. It stays up, so that three nodes reach each other.
   locations_.resize(3, {"east", "rack1"});
   locations_.resize(6, {"west", "rack1"});
@@ -230,6 +241,7 @@ TEST_F(RestartDuringRemovalTest, KnownIssueSecondRestartWaitsForTheOtherDatacent
   const size_t replacement = start_replacement(2);
   simulation_.partition_machines(*machines_[replacement], *machines_[1]);
   ASSERT_TRUE(simulation_.run_until([&] { return get_topology().is_moving_data(); }, 1min));
+  simulation_.run_for(5s);
   machines_[replacement]->cut_power();
   for (const size_t index : {0, 1, 3, 4, 5, 6}) machines_[index]->cut_power();
   for (const size_t index : {0, 1, 3, 4, 5, 6}) start_node(index);
@@ -237,11 +249,11 @@ TEST_F(RestartDuringRemovalTest, KnownIssueSecondRestartWaitsForTheOtherDatacent
   ASSERT_EQ(count_failed_reads(0, ConsistencyLevel::local_quorum, 1), 0);
   for (const size_t index : {3, 4, 5}) machines_[index]->cut_power();
   simulation_.run_for(5s);
-  stop_node(1);
+  kill_node(1);
   start_node(1);
   simulation_.run_for(20s);
   const int failure_count = count_failed_reads(0, ConsistencyLevel::local_quorum, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 }  // namespace

@@ -1,14 +1,14 @@
 #include <gtest/gtest-spi.h>
 
 #include "convergence/recovery/recovery_service.h"
-#include "unit/topology/topology_fixture.h"
+#include "unit/topology/safety_fixture.h"
 
 namespace widecore::replication {
 namespace {
 
 // Node 3 is down while node 4 is decommissioned. That joins ring ranges of which node 3 was a
 // replica with ranges that it gains, and that have had a purge round without it.
-class ResumptionTest : public TopologyFixture {
+class ResumptionTest : public SafetyFixture {
  protected:
   static constexpr size_t kSuspendedNode = 3;
   static constexpr size_t kLeavingNode = 4;
@@ -42,6 +42,7 @@ class ResumptionTest : public TopologyFixture {
     stop_node(2);
     start_node(kSuspendedNode);
     ASSERT_TRUE(simulation_.run_until([&] { return is_serving(kSuspendedNode); }, 1min));
+    confirm_disk(kSuspendedNode);
     const size_t replacement = add_node(1, 2);
     ASSERT_TRUE(simulation_.run_until(
         [&] { return has_recovered(replacement) && has_recovered(kSuspendedNode); }, 2min))

@@ -7,6 +7,13 @@
 
 namespace widecore::replication {
 
+// The parameter tells whether the position file survives the rollback of a disk.
+using WithPositionFileParameter = testing::WithParamInterface<bool>;
+#define INSTANTIATE_POSITION_FILE_TESTS(suite)                                      \
+  INSTANTIATE_TEST_SUITE_P(Rollback, suite, testing::Bool(), [](const auto& test) { \
+    return test.param ? "WithPositionFile" : "AfterReboot";                         \
+  })
+
 // Adds faults to topology changes. All nodes have one core, and node 0 stays up.
 class SafetyFixture : public TopologyFixture {
  protected:
@@ -32,6 +39,12 @@ class SafetyFixture : public TopologyFixture {
     table_id_ = get_metadata()->get_schema().find_table("ks", "rows")->table_id;
   }
 
+  // Stops the node if it runs.
+  void restore_disk(size_t index, const SimulatedDisk::Snapshot& snapshot,
+                    bool keeps_position_file) {
+    keeps_position_file ? machines_[index]->kill_process() : machines_[index]->cut_power();
+    machines_[index]->get_disk().restore_snapshot(snapshot);
+  }
   void corrupt_first_blocks(size_t index) {
     SimulatedDisk& disk = machines_[index]->get_disk();
     for (const std::string& path : disk.list_files()) {
@@ -44,6 +57,13 @@ class SafetyFixture : public TopologyFixture {
   // The node's repair marks then last, as they do with much data.
   void disable_mark_repair(size_t index) {
     run_on_node(index, 0, [](auto& node) { node.coordinator->set_repair_function({}); });
+  }
+  // Has the effect of the admin command confirm-disks on one node.
+  void confirm_disk(size_t index) {
+    run_on_node(index, 0, [](auto& node) {
+      node.cluster->confirm_disk();
+      node.recovery->trust_disk();
+    });
   }
   void accept_data_loss(size_t index) {
     ASSERT_OK(run_on_node(index, 0, [](auto& node) { return node.recovery->accept_data_loss(); }));

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/topology/safety_fixture.h"
 
 namespace widecore::replication {
@@ -10,7 +8,7 @@ constexpr size_t kRolledBack = 1;
 constexpr size_t kStalled = 2;
 constexpr int kUpdatedKeyCount = 20;
 
-class StalledLogWitnessTest : public SafetyFixture {
+class StalledLogWitnessTest : public SafetyFixture, public WithPositionFileParameter {
  protected:
   // Blocks a commit log write of core 1 of kStalled. Core 0 keeps syncing its log.
   void SetUp() override {
@@ -45,8 +43,7 @@ class StalledLogWitnessTest : public SafetyFixture {
     }
     ASSERT_FALSE(keys.empty());
     simulation_.run_for(4s);
-    machines_[kRolledBack]->cut_power();
-    machines_[kRolledBack]->get_disk().restore_snapshot(snapshot);
+    restore_disk(kRolledBack, snapshot, GetParam());
     simulation_.heal_network();
     simulation_.partition_machines(*machines_[kStalled], *machines_[kIsolated]);
     start_node(kRolledBack);
@@ -60,24 +57,26 @@ class StalledLogWitnessTest : public SafetyFixture {
   int stale_read_count_ = 0;
 };
 
-TEST_F(StalledLogWitnessTest, RollbackIsDetected) {
+TEST_P(StalledLogWitnessTest, RollbackIsDetected) {
   ASSERT_NO_FATAL_FAILURE(roll_back_and_count_stale_reads());
   EXPECT_EQ(stale_read_count_, 0);
   EXPECT_EQ(read_metric(kRolledBack, "widecore_recovery_disk_losses_total"), 1);
 }
 
-TEST_F(StalledLogWitnessTest, KnownIssueRollbackAfterARestartCausesStaleReads) {
-  machines_[kRolledBack]->cut_power();
+TEST_P(StalledLogWitnessTest, RollbackAfterARestartCausesNoStaleRead) {
+  machines_[kRolledBack]->kill_process();
   start_node(kRolledBack);
   ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(kRolledBack); }, 1min));
   ASSERT_NO_FATAL_FAILURE(roll_back_and_count_stale_reads());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_read_count_, 0), "stale_read_count_");
+  EXPECT_EQ(stale_read_count_, 0);
 }
 
-using StalledDiskWitnessTest = SafetyFixture;
+INSTANTIATE_POSITION_FILE_TESTS(StalledLogWitnessTest);
 
-// The witness checks only its last observation, and its replay of later writes is skipped.
-TEST_F(StalledDiskWitnessTest, KnownIssueRollbackOfUnobservedWritesCausesStaleReads) {
+class StalledDiskWitnessTest : public SafetyFixture, public WithPositionFileParameter {};
+
+// The witness checks only its last observation, and cannot replay the later writes.
+TEST_P(StalledDiskWitnessTest, RollbackOfUnobservedWritesCausesNoStaleRead) {
   start_cluster({1, 1, 1});
   write_all_keys(1);
   simulation_.run_for(5s);
@@ -87,8 +86,7 @@ TEST_F(StalledDiskWitnessTest, KnownIssueRollbackOfUnobservedWritesCausesStaleRe
     ASSERT_OK(write_partition(kRolledBack, key, make_partition(key, 2)));
   }
   simulation_.reset_connections(*machines_[kRolledBack], *machines_[kIsolated]);
-  machines_[kRolledBack]->cut_power();
-  machines_[kRolledBack]->get_disk().restore_snapshot(snapshot);
+  restore_disk(kRolledBack, snapshot, GetParam());
   DiskOptions& disk = machines_[kStalled]->get_disk().get_options();
   disk.min_latency = disk.max_latency = 1h;
   simulation_.heal_network();
@@ -100,8 +98,10 @@ TEST_F(StalledDiskWitnessTest, KnownIssueRollbackOfUnobservedWritesCausesStaleRe
     const auto partition = read_partition(kIsolated, key, ConsistencyLevel::quorum);
     if (partition && *partition != make_partition(key, 2)) ++stale_read_count;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_read_count, 0), "stale_read_count");
+  EXPECT_EQ(stale_read_count, 0);
 }
+
+INSTANTIATE_POSITION_FILE_TESTS(StalledDiskWitnessTest);
 
 }  // namespace
 }  // namespace widecore::replication

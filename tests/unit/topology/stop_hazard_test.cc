@@ -34,7 +34,9 @@ TEST_F(StopHazardTest, NodeThatCopiesGainedRangesIsReady) {
       3, 0, [&](server::CoreServices& node) { return node.cluster->change_topology(change); }));
   ASSERT_TRUE(simulation_.run_until([&] { return !has_recovered(0); }, 1min));
   machines_[3]->cut_power();
-  const auto find_reason = [&] { return server::find_unreadiness_reason(*nodes_[0]); };
+  const auto find_reason = [&] {
+    return server::find_unreadiness_reason(*nodes_[0], server::Readiness::serves_all_ranges);
+  };
   EXPECT_EQ(simulation_.run_task(*machines_[0], find_reason), std::nullopt);
   EXPECT_FALSE(has_recovered(0));
 }

@@ -41,6 +41,16 @@ bool TopologyFixture::has_recovered(size_t index) {
 void TopologyFixture::stop_node(size_t index) {
   const NodeId id = get_node_id(index);
   machines_[index]->cut_power();
+  wait_until_down(id);
+}
+
+void TopologyFixture::kill_node(size_t index) {
+  const NodeId id = get_node_id(index);
+  machines_[index]->kill_process();
+  wait_until_down(id);
+}
+
+void TopologyFixture::wait_until_down(NodeId id) {
   const auto is_down_everywhere = [&] {
     for (size_t other = 0; other < nodes_.size(); ++other) {
       if (is_serving(other) && first_cores_[other]->cluster->is_node_up(id)) return false;

@@ -15,7 +15,10 @@ class TopologyFixture : public RepairFixture {
   bool is_serving(size_t index) const;
   // Serving, and without a range to copy.
   bool has_recovered(size_t index);
+  // Both wait until the node is marked down. The first cuts its power. The second kills only its
+  // process, so that its position file remains.
   void stop_node(size_t index);
+  void kill_node(size_t index);
   // That of node 0. It does not advance the simulation.
   const cluster::Topology& get_topology();
 
@@ -39,6 +42,9 @@ class TopologyFixture : public RepairFixture {
   void compact_node(size_t index);
   // Expects that the node stores the keys of which it is a replica, and no others.
   void expect_stored_keys(size_t index, int version);
+
+ private:
+  void wait_until_down(NodeId id);
 };
 
 }  // namespace widecore::replication

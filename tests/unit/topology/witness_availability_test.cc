@@ -31,8 +31,7 @@ class WitnessAvailabilityTest : public SafetyFixture {
     machines_[kRestarted]->get_disk().restore_snapshot(snapshot);
     start_node(kRestarted);
   }
-  // Returns a disk of kRestarted whose later writes only kFaulty has witnessed. That disk shows
-  // kHealthy as a continuous witness.
+  // Returns a disk of kRestarted whose later writes only kFaulty has witnessed.
   SimulatedDisk::Snapshot write_without_healthy_node() {
     simulation_.isolate_machine(*machines_[kHealthy]);
     auto snapshot = copy_disk();
@@ -42,11 +41,6 @@ class WitnessAvailabilityTest : public SafetyFixture {
     simulation_.reset_connections(*machines_[kFaulty], *machines_[kHealthy]);
     simulation_.heal_network();
     return snapshot;
-  }
-  void expect_detected_rollback(const SimulatedDisk::Snapshot& snapshot) {
-    restart_from_copy(snapshot);
-    EXPECT_FALSE(recovers_within(kRestarted, 30s));
-    EXPECT_EQ(read_metric(kRestarted, "widecore_recovery_disk_losses_total"), 1);
   }
   // Writes version 2 without kHealthy, stops kRestarted, and restores a copy of its disk that
   // precedes the writes. Returns the keys whose writes were acknowledged.
@@ -76,20 +70,6 @@ class WitnessAvailabilityTest : public SafetyFixture {
       EXPECT_TRUE(*partition == make_partition(key, 2)) << "stale read of key " << key;
     }
     return success_count;
-  }
-  // Starts kHealthy. kRestarted answers its observation, and crashes before it has saved that boot.
-  void crash_after_first_observation() {
-    const NodeId peer = get_member_id(kRestarted);
-    start_node(kHealthy);
-    DiskOptions& disk = machines_[kRestarted]->get_disk().get_options();
-    const DiskOptions original_options = disk;
-    disk.min_latency = disk.max_latency = 1h;
-    simulation_.run_for(1s);
-    machines_[kRestarted]->cut_power();
-    disk = original_options;
-    ASSERT_TRUE(recovers_within(kHealthy, 30s));
-    ASSERT_TRUE(get_context(kHealthy).active_witnesses.contains(peer));
-    simulation_.run_for(15s);
   }
 };
 
@@ -127,6 +107,17 @@ TEST_P(UnreadableLogWitnessTest, KnownIssueRestartedPeerWaitsForTheReplay) {
   expect_stored_keys(kRestarted, 2);
 }
 
+TEST_P(UnreadableLogWitnessTest, PeerWithAPositionFileServesWithoutTheReplay) {
+  start_with_data();
+  kill_node(kRestarted);
+  write_all_keys(2);
+  simulation_.run_for(2s);
+  inject_fault();
+  start_node(kRestarted);
+  ASSERT_TRUE(recovers_within(kRestarted, 30s));
+  expect_stored_keys(kRestarted, 2);
+}
+
 TEST_P(UnreadableLogWitnessTest, RollbackIsDetected) {
   start_with_data();
   const auto snapshot = write_without_healthy_node();
@@ -149,6 +140,7 @@ TEST_P(UnreadableLogWitnessTest, WitnessVerifiesNoDiskUntilTheFaultEnds) {
   start_node(kRestarted);
   EXPECT_FALSE(recovers_within(kRestarted, 25s));
   disk = original_options;
+  start_node(kHealthy);
   ASSERT_TRUE(recovers_within(kRestarted, 30s));
   expect_stored_keys(kRestarted, 2);
 }
@@ -211,6 +203,16 @@ TEST_F(WitnessAvailabilityTest, KnownIssueRestartedPeerWaitsForAPausedCore) {
   expect_stored_keys(kRestarted, 2);
 }
 
+TEST_F(WitnessAvailabilityTest, PeerWithAPositionFileServesBesideAPausedCore) {
+  start_with_data(/*faulty_core_count=*/2);
+  kill_node(kRestarted);
+  write_all_keys(2);
+  machines_[kFaulty]->pause_core(1);
+  start_node(kRestarted);
+  ASSERT_TRUE(recovers_within(kRestarted, 30s));
+  expect_stored_keys(kRestarted, 2);
+}
+
 // Core 0 of kFaulty acknowledges writes while its observation loop waits for core 1.
 TEST_F(WitnessAvailabilityTest, RollbackOfWritesBesideAPausedCoreCausesNoStaleRead) {
   start_with_data(/*faulty_core_count=*/2);
@@ -238,30 +240,7 @@ TEST_F(WitnessAvailabilityTest, WitnessWithAPausedCoreDetectsARollbackAfterItRes
   expect_stored_keys(kRestarted, 2);
 }
 
-TEST_F(WitnessAvailabilityTest, WitnessThatStartedJustBeforeACrashInheritsTheObservation) {
-  start_with_data();
-  stop_node(kHealthy);
-  simulation_.run_for(5s);
-  ASSERT_NO_FATAL_FAILURE(crash_after_first_observation());
-  machines_[kFaulty]->cut_power();
-  start_node(kRestarted);
-  ASSERT_TRUE(recovers_within(kRestarted, 30s));
-  EXPECT_EQ(count_failed_reads(kRestarted, ConsistencyLevel::quorum, 1), 0);
-}
-
-TEST_F(WitnessAvailabilityTest, WitnessThatStartedJustBeforeACrashVerifiesNoEarlierDisk) {
-  start_with_data();
-  stop_node(kHealthy);
-  const auto snapshot = copy_disk();
-  write_all_keys(2, kFaulty);
-  simulation_.run_for(5s);
-  ASSERT_NO_FATAL_FAILURE(crash_after_first_observation());
-  machines_[kFaulty]->cut_power();
-  expect_detected_rollback(snapshot);
-}
-
-// An inherited observation would override the disk's record that kHealthy was absent.
-TEST_F(WitnessAvailabilityTest, LongRunningWitnessInheritsNoObservation) {
+TEST_F(WitnessAvailabilityTest, LongRunningWitnessVerifiesNoDiskAlone) {
   start_with_data();
   simulation_.isolate_machine(*machines_[kRestarted]);
   simulation_.run_for(15s);
@@ -290,7 +269,7 @@ class DroppedBacklogWitnessTest : public WitnessAvailabilityTest {
   }
 };
 
-TEST_F(DroppedBacklogWitnessTest, KnownIssuePullIsAwaitedAfterItsSourceIsDown) {
+TEST_F(DroppedBacklogWitnessTest, ConfirmationEndsTheWaitForAPull) {
   const NodeId source = get_member_id(kFaulty);
   start_node(kRestarted);
   const auto is_pulling = [&] {
@@ -298,33 +277,28 @@ TEST_F(DroppedBacklogWitnessTest, KnownIssuePullIsAwaitedAfterItsSourceIsDown) {
   };
   ASSERT_TRUE(simulation_.run_until(is_pulling, 40s));
   machines_[kFaulty]->pause_process();
-  const bool is_verified = recovers_within(kRestarted, 8s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_verified), "is_verified");
+  EXPECT_FALSE(recovers_within(kRestarted, 8s));
   EXPECT_FALSE(get_context(kRestarted).get_cluster().is_node_up(source));
-  ASSERT_TRUE(recovers_within(kRestarted, 1min));
+  confirm_disk(kRestarted);
+  ASSERT_TRUE(recovers_within(kRestarted, 1s));
   expect_stored_keys(kRestarted, 2);
 }
 
-TEST_F(DroppedBacklogWitnessTest, KnownIssueWitnessInheritsNoObservationBeforeItsRepair) {
-  machines_[kFaulty]->cut_power();
+TEST_F(DroppedBacklogWitnessTest, ProcessRestartsBesideAWitnessThatNeedsARepair) {
   start_node(kRestarted);
   ASSERT_TRUE(recovers_within(kRestarted, 30s));
+  machines_[kFaulty]->kill_process();
   simulation_.run_for(10s);
   machines_[kHealthy]->cut_power();
   start_node(kFaulty);
-  const bool is_verified = recovers_within(kFaulty, 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_verified), "is_verified");
-  EXPECT_THAT(first_cores_[kFaulty]->recovery->get_status().wait_reason,
-              testing::HasSubstr("10.0.0.1:7000 is down"));
-  start_node(kHealthy);
   EXPECT_TRUE(recovers_within(kFaulty, 30s));
 }
 
-// kHealthy receives the write by a repair, and then inherits an observation from before the write.
-TEST_F(WitnessAvailabilityTest, RepairedWriteAfterTheInheritedObservationSurvivesARollback) {
+// kHealthy receives the write by a repair, and replays it before the loss of kFaulty is accepted.
+TEST_F(WitnessAvailabilityTest, RepairedWriteSurvivesARollback) {
   configuration_.max_backlog_size = {64_KiB};
   start_with_data();
-  stop_node(kHealthy);
+  kill_node(kHealthy);
   simulation_.run_for(30s);
   const auto snapshot = copy_disk();
   ASSERT_OK(write_partition(kFaulty, 0, make_partition(0, 2)));
@@ -339,7 +313,8 @@ TEST_F(WitnessAvailabilityTest, RepairedWriteAfterTheInheritedObservationSurvive
   simulation_.run_for(40s);
   machines_[kFaulty]->cut_power();
   restart_from_copy(snapshot);
-  ASSERT_TRUE(recovers_within(kRestarted, 30s));
+  ASSERT_FALSE(recovers_within(kRestarted, 30s));
+  accept_data_loss(kRestarted);
   simulation_.run_for(3s);
   for (const size_t index : {kRestarted, kHealthy}) {
     const Result<std::string> partition = read_partition(index, 0, ConsistencyLevel::quorum);

@@ -40,8 +40,7 @@ class WitnessTest : public SafetyFixture {
 
   SimulatedDisk::Snapshot copy_disk() { return machines_[kRestarted]->get_disk().take_snapshot(); }
   void restart_from_copy(const SimulatedDisk::Snapshot& snapshot) {
-    machines_[kRestarted]->cut_power();
-    machines_[kRestarted]->get_disk().restore_snapshot(snapshot);
+    restore_disk(kRestarted, snapshot, keeps_position_file_);
     start_node(kRestarted);
   }
   // Call while the third node is absent. Only the stopped holder then has version 2.
@@ -65,6 +64,10 @@ class WitnessTest : public SafetyFixture {
   }
   void restart_and_recover(size_t index) {
     machines_[index]->cut_power();
+    restart_process_and_recover(index);
+  }
+  void restart_process_and_recover(size_t index) {
+    machines_[index]->kill_process();
     start_node(index);
     ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(index); }, 40s))
         << get_wait_reason(index);
@@ -74,16 +77,6 @@ class WitnessTest : public SafetyFixture {
     simulation_.run_for(6s);
     machines_[index]->resume_process();
   }
-  // Version 1 of recovery_state has neither active_witnesses nor pause_count.
-  void stop_with_earlier_state_version() {
-    ASSERT_OK(run_on_node(kRestarted, 0, [](server::CoreServices& node) {
-      auto& context = node.recovery->get_context();
-      context.state.active_witnesses.reset();
-      for (auto& [peer, position] : context.state.witnessed_positions) position.pause_count = 0;
-      return context.save_state();
-    }));
-    machines_[kRestarted]->cut_power();
-  }
   void restart_cluster_beside_broken_link(const SimulatedDisk::Snapshot& snapshot) {
     for (SimulatedMachine* machine : machines_) machine->cut_power();
     break_link();
@@ -92,9 +85,20 @@ class WitnessTest : public SafetyFixture {
     simulation_.run_for(1min);
   }
   void break_link() { simulation_.partition_machines(*machines_[kHolder], *machines_[kRestarted]); }
+
+  bool keeps_position_file_ = false;  // In restart_from_copy().
 };
 
-TEST_F(WitnessTest, WitnessThatWasDownVerifiesNoDiskHoweverOftenTheyRestart) {
+template <typename Fixture>
+class WithAndWithoutPositionFile : public Fixture, public WithPositionFileParameter {
+ protected:
+  WithAndWithoutPositionFile() { this->keeps_position_file_ = GetParam(); }
+};
+
+using HiddenRollbackTest = WithAndWithoutPositionFile<WitnessTest>;
+INSTANTIATE_POSITION_FILE_TESTS(HiddenRollbackTest);
+
+TEST_P(HiddenRollbackTest, WitnessThatWasDownVerifiesNoDiskHoweverOftenTheyRestart) {
   const auto snapshot = copy_disk();
   machines_[kThird]->cut_power();
   write_and_roll_back(snapshot);
@@ -102,7 +106,7 @@ TEST_F(WitnessTest, WitnessThatWasDownVerifiesNoDiskHoweverOftenTheyRestart) {
   expect_wait_for_holder();
 }
 
-TEST_F(WitnessTest, WitnessThatWasPausedVerifiesNoDisk) {
+TEST_P(HiddenRollbackTest, WitnessThatWasPausedVerifiesNoDisk) {
   const auto snapshot = copy_disk();
   simulation_.isolate_machine(*machines_[kThird]);
   machines_[kThird]->pause_process();
@@ -112,7 +116,7 @@ TEST_F(WitnessTest, WitnessThatWasPausedVerifiesNoDisk) {
   expect_wait_for_holder();
 }
 
-TEST_F(WitnessTest, WitnessThatWasCutOffBeforeTheCopyVerifiesNoDisk) {
+TEST_P(HiddenRollbackTest, WitnessThatWasCutOffBeforeTheCopyVerifiesNoDisk) {
   simulation_.isolate_machine(*machines_[kThird]);
   simulation_.run_for(10s);
   write_and_roll_back(copy_disk());
@@ -120,15 +124,35 @@ TEST_F(WitnessTest, WitnessThatWasCutOffBeforeTheCopyVerifiesNoDisk) {
   expect_wait_for_holder();
 }
 
-// A known issue. For both running nodes, this equals a crash of the other two at the time of the
-// copy.
-TEST_F(WitnessTest, WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk) {
+// Without the position file, this equals a reboot of the other two nodes at the time of the copy.
+TEST_P(HiddenRollbackTest, WitnessThatWasCutOffAtTheTimeOfTheCopyVerifiesNoDisk) {
+  simulation_.isolate_machine(*machines_[kThird]);
+  write_and_roll_back(copy_disk());
+  simulation_.heal_network();
+  expect_wait_for_holder();
+}
+
+TEST_P(HiddenRollbackTest, PositionFileOfAnUnverifiedBootVerifiesNoDisk) {
   simulation_.isolate_machine(*machines_[kThird]);
   write_and_roll_back(copy_disk());
   simulation_.heal_network();
   simulation_.run_for(20s);
-  const int version = read_version(kThird);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(version, 1), "version");
+  restart_process(kRestarted);
+  expect_wait_for_holder();
+}
+
+TEST_P(HiddenRollbackTest, OldDiskAcknowledgesNoWriteToADroppedTable) {
+  simulation_.isolate_machine(*machines_[kThird]);
+  const auto snapshot = copy_disk();
+  simulation_.run_for(10s);
+  ASSERT_OK(change_schema(DropTable{{"ks", "rows"}}));
+  simulation_.reset_connections(*machines_[kHolder], *machines_[kThird]);
+  simulation_.reset_connections(*machines_[kRestarted], *machines_[kThird]);
+  machines_[kHolder]->cut_power();
+  restart_from_copy(snapshot);
+  simulation_.heal_network();
+  simulation_.run_for(20s);
+  for (const size_t index : {kRestarted, kThird}) EXPECT_FALSE(write_version(index, 2));
 }
 
 class FourNodeWitnessTest : public WitnessTest {
@@ -139,8 +163,10 @@ class FourNodeWitnessTest : public WitnessTest {
   }
 };
 
-// The third node loses a peer that the other two do not account for, so it may be the absent one.
-TEST_F(FourNodeWitnessTest, WitnessThatWasCutOffFromAllAtTheTimeOfTheCopyVerifiesNoDisk) {
+using FourNodeRollbackTest = WithAndWithoutPositionFile<FourNodeWitnessTest>;
+INSTANTIATE_POSITION_FILE_TESTS(FourNodeRollbackTest);
+
+TEST_P(FourNodeRollbackTest, WitnessThatWasCutOffFromAllAtTheTimeOfTheCopyVerifiesNoDisk) {
   int key = 0;
   while (is_replica(3, std::to_string(key))) ++key;
   simulation_.isolate_machine(*machines_[kThird]);
@@ -159,8 +185,7 @@ TEST_F(FourNodeWitnessTest, WitnessThatWasCutOffFromAllAtTheTimeOfTheCopyVerifie
   EXPECT_TRUE(read_from_store(kRestarted, std::to_string(key)) == make_partition(key, 2));
 }
 
-// For both running nodes, this equals the run of KnownIssueRestartOfTheOnlyReachablePeerWaits.
-TEST_F(FourNodeWitnessTest, WitnessThatLostItsOnlyReachablePeerVerifiesNoDisk) {
+TEST_P(FourNodeRollbackTest, WitnessThatLostItsOnlyReachablePeerVerifiesNoDisk) {
   int key = 0;
   while (is_replica(3, std::to_string(key))) ++key;
   for (const size_t index : {kHolder, size_t{3}}) simulation_.isolate_machine(*machines_[index]);
@@ -178,8 +203,7 @@ TEST_F(FourNodeWitnessTest, WitnessThatLostItsOnlyReachablePeerVerifiesNoDisk) {
   EXPECT_FALSE(read_partition(kThird, key, ConsistencyLevel::quorum));
 }
 
-// The third node has no peer during the restart, so it is no longer a continuous witness.
-TEST_F(FourNodeWitnessTest, KnownIssueRestartOfTheOnlyReachablePeerWaits) {
+TEST_F(FourNodeWitnessTest, ProcessOfTheOnlyReachablePeerRestarts) {
   int key = 0;
   while (is_replica(3, std::to_string(key))) ++key;
   for (const size_t index : {kHolder, size_t{3}}) machines_[index]->cut_power();
@@ -188,18 +212,15 @@ TEST_F(FourNodeWitnessTest, KnownIssueRestartOfTheOnlyReachablePeerWaits) {
     return read_partition(kThird, key, ConsistencyLevel::quorum).has_value();
   };
   ASSERT_TRUE(can_read());
-  stop_node(kRestarted);
+  kill_node(kRestarted);
   simulation_.run_for(6s);
   start_node(kRestarted);
   simulation_.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read()), "can_read");
-  EXPECT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.1:7000 is down"));
-  accept_data_loss(kRestarted);
   EXPECT_TRUE(can_read());
 }
 
 // Indirect probes keep the third node up.
-TEST_F(WitnessTest, WitnessBehindALinkThatBrokeBeforeTheCopyVerifiesNoDisk) {
+TEST_P(HiddenRollbackTest, WitnessBehindALinkThatBrokeBeforeTheCopyVerifiesNoDisk) {
   simulation_.partition_machines(*machines_[kRestarted], *machines_[kThird]);
   simulation_.run_for(30s);
   const auto snapshot = copy_disk();
@@ -210,15 +231,16 @@ TEST_F(WitnessTest, WitnessBehindALinkThatBrokeBeforeTheCopyVerifiesNoDisk) {
   expect_wait_for_holder();
 }
 
-TEST_F(WitnessTest, WitnessThatWasCutOffFromAnUnverifiedNodeVerifiesNoDisk) {
+TEST_P(HiddenRollbackTest, WitnessThatWasCutOffFromAnUnverifiedNodeVerifiesNoDisk) {
   machines_[kRestarted]->cut_power();
-  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kHolder));
   simulation_.isolate_machine(*machines_[kThird]);
   pause_node(kHolder);
   start_node(kRestarted);
   simulation_.run_for(20s);
   ASSERT_FALSE(has_recovered(kRestarted));
-  write_and_roll_back(copy_disk());
+  const auto snapshot = copy_disk();
+  confirm_disk(kRestarted);
+  write_and_roll_back(snapshot);
   simulation_.heal_network();
   expect_wait_for_holder();
 }
@@ -240,7 +262,7 @@ TEST_F(WitnessTest, WitnessWhoseLogStallsBeforeItsReplayCountsInNoQuorum) {
 }
 
 TEST_F(WitnessTest, WitnessThatDiesBeforeItsDroppedWritesAreCopiedVerifiesNoDisk) {
-  // The holder drops its backlog, and is then the only continuous witness.
+  // The holder drops its backlog.
   machines_[kHolder]->cut_power();
   machines_[kHolder]->get_disk().corrupt_byte(get_cursor_path("/data/core0"), 14);
   start_node(kHolder);
@@ -268,30 +290,10 @@ TEST_F(WitnessTest, KeyspaceWithTwoReplicasDoesNotStopRestartsBesideADeadNode) {
   for (const size_t index : {kRestarted, kThird, kRestarted}) {
     simulation_.run_for(20s);
     ASSERT_EQ(read_version(kThird), 1);
-    restart_node(index);
+    restart_process(index);
   }
   simulation_.run_for(40s);
   EXPECT_EQ(read_version(kThird), 1);
-}
-
-TEST_F(WitnessTest, FileOfAnEarlierVersionKeepsAWitnessThatHadPaused) {
-  machines_[kHolder]->cut_power();
-  pause_node(kThird);
-  simulation_.run_for(10s);
-  stop_with_earlier_state_version();
-  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kRestarted));
-  EXPECT_EQ(read_version(kRestarted), 1);
-}
-
-TEST_F(WitnessTest, FileOfAnEarlierVersionKeepsNoWitnessThatPausesLater) {
-  machines_[kHolder]->cut_power();
-  stop_with_earlier_state_version();
-  pause_node(kThird);
-  for (int restart = 0; restart < 2; ++restart) {
-    restart_node(kRestarted);
-    simulation_.run_for(20s);
-    EXPECT_EQ(read_version(kRestarted), 0);
-  }
 }
 
 // A known issue. The verification ends only when the node has stored the replayed write.
@@ -305,7 +307,7 @@ TEST_F(WitnessTest, FullNodeThatMissedAWriteServesAfterARestart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered(kRestarted)), "has_recovered");
 }
 
-TEST_F(WitnessTest, NodesThatMayBothLackASchemaChangeAcknowledgeNoQuorumWrite) {
+TEST_P(HiddenRollbackTest, NodesThatMayBothLackASchemaChangeAcknowledgeNoQuorumWrite) {
   const auto snapshot = copy_disk();
   stop_node(kThird);
   ASSERT_OK(change_schema(DropTable{{"ks", "rows"}}));
@@ -321,52 +323,53 @@ TEST_F(WitnessTest, NodesThatMayBothLackASchemaChangeAcknowledgeNoQuorumWrite) {
 TEST_F(WitnessTest, TwoNodesRestartInTurnsBesideADeadOne) {
   machines_[kHolder]->cut_power();
   for (const size_t index : {kRestarted, kThird, kThird, kRestarted, kThird}) {
-    ASSERT_NO_FATAL_FAILURE(restart_and_recover(index));
+    ASSERT_NO_FATAL_FAILURE(restart_process_and_recover(index));
   }
   simulation_.run_for(1s);
   EXPECT_OK(write_version(kThird, 2));
   EXPECT_EQ(read_version(kRestarted), 2);
 }
 
-TEST_F(WitnessTest, RestartedWitnessesContinueTheObservationOfADeadNode) {
-  stop_node(kRestarted);
+TEST_F(WitnessTest, KilledNodeReturnsAfterItsWitnessesHaveRestarted) {
+  kill_node(kRestarted);
   for (const size_t index : {kThird, kHolder, kThird}) {
-    ASSERT_NO_FATAL_FAILURE(restart_and_recover(index));
+    ASSERT_NO_FATAL_FAILURE(restart_process_and_recover(index));
   }
   machines_[kHolder]->cut_power();
-  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kRestarted));
+  ASSERT_NO_FATAL_FAILURE(restart_process_and_recover(kRestarted));
   EXPECT_EQ(read_version(kRestarted), 1);
 }
 
-TEST_F(WitnessTest, InheritedObservationVerifiesNoEarlierDisk) {
-  stop_node(kThird);
+TEST_P(HiddenRollbackTest, RestartedWitnessVerifiesNoEarlierDisk) {
+  kill_node(kThird);
   const auto snapshot = copy_disk();
   for (const size_t index : {kHolder, kRestarted}) write_to_store(index, "0", make_partition(0, 2));
   simulation_.run_for(3s);
-  stop_node(kRestarted);
-  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kThird));
+  kill_node(kRestarted);
+  ASSERT_NO_FATAL_FAILURE(restart_process_and_recover(kThird));
   machines_[kHolder]->cut_power();
   restart_from_copy(snapshot);
   simulation_.run_for(20s);
   EXPECT_EQ(read_version(kRestarted), 0);
 }
 
-TEST_F(WitnessTest, WriteAfterTheInheritedObservationSurvivesARollback) {
-  stop_node(kThird);
+TEST_F(WitnessTest, WriteThatALaggingWitnessHasReceivedSurvivesARollback) {
+  kill_node(kThird);
   simulation_.run_for(30s);
   const auto snapshot = copy_disk();
   ASSERT_OK(write_version(kHolder, 2));
   machines_[kRestarted]->cut_power();
   simulation_.run_for(30s);
-  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kThird));
+  ASSERT_NO_FATAL_FAILURE(restart_process_and_recover(kThird));
   simulation_.run_for(40s);
   machines_[kHolder]->cut_power();
   restart_from_copy(snapshot);
-  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRestarted));
+  simulation_.run_for(10s);
+  accept_data_loss(kRestarted);
   for (const size_t index : {kRestarted, kThird}) EXPECT_EQ(read_version(index), 2);
 }
 
-TEST_F(WitnessTest, OperatorEndsTheWaitForADeadReplicaPermanently) {
+TEST_F(WitnessTest, OperatorEndsTheWaitForADeadReplicaUntilTheNextReboot) {
   for (SimulatedMachine* machine : machines_) machine->cut_power();
   for (const size_t index : {kRestarted, kThird}) restart_node(index);
   for (const size_t index : {kRestarted, kThird}) {
@@ -375,7 +378,40 @@ TEST_F(WitnessTest, OperatorEndsTheWaitForADeadReplicaPermanently) {
   }
   EXPECT_EQ(read_version(kThird), 1);
   EXPECT_OK(write_version(kThird, 2));
-  restart_and_recover(kRestarted);
+  restart_process_and_recover(kRestarted);
+}
+
+TEST_F(WitnessTest, ConfirmationEndsTheWaitOfOneBoot) {
+  machines_[kHolder]->cut_power();
+  for (int boot = 0; boot < 2; ++boot) {
+    restart_node(kRestarted);
+    simulation_.run_for(20s);
+    EXPECT_THAT(get_wait_reason(kRestarted), HasSubstr("confirm-disks"));
+    EXPECT_EQ(read_version(kThird), 0);
+    confirm_disk(kRestarted);
+    simulation_.run_for(1s);
+    EXPECT_EQ(read_version(kThird), 1);
+  }
+}
+
+TEST_F(WitnessTest, ConfirmationOverridesNoEvidence) {
+  configuration_.assume_no_disk_rollback = true;
+  const auto snapshot = copy_disk();
+  machines_[kThird]->cut_power();
+  ASSERT_OK(write_version(kHolder, 2));
+  simulation_.run_for(3s);
+  restart_from_copy(snapshot);
+  simulation_.run_for(20s);
+  confirm_disk(kRestarted);
+  simulation_.run_for(1s);
+  EXPECT_EQ(count_disk_losses(), 1);
+  EXPECT_EQ(read_version(kRestarted), 0);
+}
+
+TEST_F(WitnessTest, ProcessThatRestartsAloneServesReadsAtOne) {
+  for (SimulatedMachine* machine : machines_) machine->kill_process();
+  ASSERT_NO_FATAL_FAILURE(restart_process_and_recover(kRestarted));
+  EXPECT_OK(read_partition(kRestarted, 0, ConsistencyLevel::one));
 }
 
 TEST_F(WitnessTest, BothEndsOfABrokenLinkRestartTogether) {
@@ -401,7 +437,7 @@ TEST_F(WitnessTest, ClusterRestartsBesideABrokenLink) {
   EXPECT_EQ(count_disk_losses(), 0);
 }
 
-TEST_F(WitnessTest, WitnessBehindABrokenLinkDetectsARollbackAfterARestartOfTheCluster) {
+TEST_P(HiddenRollbackTest, WitnessBehindABrokenLinkDetectsARollbackAfterARestartOfTheCluster) {
   machines_[kThird]->cut_power();
   const auto snapshot = copy_disk();
   simulation_.run_for(10s);
@@ -447,6 +483,7 @@ TEST_F(WitnessTest, RolledBackWriteBehindABrokenLinkIsRelayedBeforeReads) {
 }
 
 TEST_F(WitnessTest, WitnessThatReturnsAfterManyRestartsReportsOnlyARealRollback) {
+  configuration_.assume_no_disk_rollback = true;
   for (const bool is_rolled_back : {false, true}) {
     const auto snapshot = copy_disk();
     // Only the holder observes the write.
@@ -489,32 +526,23 @@ TEST_F(WitnessTest, NodeThatRestartsAloneServesReadsAtOne) {
   EXPECT_TRUE(can_read());
 }
 
-TEST(RecoveryStateTest, FileOfAnEarlierVersionKeepsItsWitnesses) {
-  convergence::RecoveryState state{.boots = {{.boot_id = 7, .boot_number = 1}},
-                                   .witnessed_positions = {{2, {.boot_id = 9}}}};
-  state.start_boot(8, {0});
-  EXPECT_TRUE(state.has_active_witness(2, {.boot_id = 9}));
-  EXPECT_FALSE(state.has_active_witness(2, {.boot_id = 10}));
-  EXPECT_EQ(state.verified_boot_id, 7);
-}
-
 using PartialVerificationTest = SafetyFixture;
 
-// Node 0 is dead, node 2 has paused, and only node 3 is a continuous witness of node 1.
+// Node 0 is dead, and shares only some of the ranges of node 1.
 TEST_F(PartialVerificationTest, SecondRestartVerifiesNoFurtherRange) {
   start_cluster({1, 1, 1, 1});
   simulation_.run_for(3s);
   for (const size_t index : {0, 1}) machines_[index]->cut_power();
-  machines_[2]->pause_process();
-  simulation_.run_for(6s);
-  machines_[2]->resume_process();
   const auto restart_and_get_unverified = [&] {
-    restart_node(1);
+    restart_process(1);
     simulation_.run_for(20s);
     return first_cores_[1]->recovery->get_context().unverified;
   };
   const convergence::TableSpans unverified = restart_and_get_unverified();
   ASSERT_FALSE(unverified.is_empty());
+  EXPECT_TRUE(first_cores_[1]->recovery->get_status().awaits_only_down_replicas);
+  // The verified ranges no longer need this node.
+  stop_node(2);
   EXPECT_TRUE(restart_and_get_unverified() == unverified);
 }
 
@@ -543,6 +571,14 @@ TEST_F(DatacenterWitnessTest, HalfOfTheReplicasServeLocallyOnceAllOfThemHaveRest
   restart_node(kHolder);
   simulation_.run_for(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read_locally()), "can_read_locally");
+}
+
+TEST_F(DatacenterWitnessTest, KilledProcessesServeLocallyWithoutTheOtherDatacenter) {
+  start_with_west_replicas(4);
+  for (SimulatedMachine* machine : machines_) machine->kill_process();
+  for (const size_t index : {kRestarted, kThird}) restart_node(index);
+  simulation_.run_for(20s);
+  EXPECT_TRUE(can_read_locally());
 }
 
 TEST_F(DatacenterWitnessTest, QuorumReadsFindARolledBackWriteThatOnlyTheOtherHalfHas) {
@@ -594,26 +630,11 @@ TEST_F(FiveReplicaWitnessTest, DamagedDiskIsRebuiltBesideADeadReplica) {
 
 using NewWitnessTest = SafetyFixture;
 
-TEST_F(NewWitnessTest, WitnessThatHasRunSinceItFirstSharedARangeVerifiesTheDisk) {
+TEST_F(NewWitnessTest, PositionFileCoversRangesThatWereAddedDuringTheOutage) {
   replication_.replication_factor = 1;
   start_cluster({1, 1, 1});
-  stop_node(kRestarted);
+  kill_node(kRestarted);
   restart_node(kThird);
-  ASSERT_OK(change_schema(CreateKeyspace{"other", {.replication_factor = 3}}));
-  create_table("other");
-  machines_[kHolder]->cut_power();
-  start_node(kRestarted);
-  wait_for_recovery(kRestarted);
-}
-
-TEST_F(NewWitnessTest, WitnessThatPausedBeforeItFirstSharedARangeVerifiesTheDisk) {
-  replication_.replication_factor = 1;
-  start_cluster({1, 1, 1});
-  stop_node(kRestarted);
-  machines_[kThird]->pause_process();
-  simulation_.run_for(6s);
-  machines_[kThird]->resume_process();
-  simulation_.run_for(10s);
   ASSERT_OK(change_schema(CreateKeyspace{"other", {.replication_factor = 3}}));
   create_table("other");
   machines_[kHolder]->cut_power();
@@ -702,18 +723,16 @@ class HealedPartitionWitnessTest : public WitnessTest {
   }
 };
 
-// An expected failure: see journal/bug-restart-after-partition-waits.md.
-TEST_F(HealedPartitionWitnessTest, KnownIssueCrashBeforeTheNextObservationWaits) {
+TEST_F(HealedPartitionWitnessTest, CrashBeforeTheNextObservationNeedsNoWitness) {
   for (const size_t index : {3, 4}) {
     simulation_.partition_machines(*machines_[kRestarted], *machines_[index]);
   }
   simulation_.run_for(10s);
   simulation_.heal_network();
-  machines_[kRestarted]->cut_power();
+  machines_[kRestarted]->kill_process();
   start_node(kRestarted);
   simulation_.run_for(40s);
-  ASSERT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.1:7000 is down"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered(kRestarted)), "has_recovered");
+  EXPECT_TRUE(has_recovered(kRestarted));
 }
 
 class InactiveWitnessTest : public WitnessTest {
@@ -745,7 +764,7 @@ TEST_F(WitnessTest, WitnessThatCannotReportItsCoreCountCountsAsDown) {
   machines_[kThird]->set_core_count(2);
   start_node(kThird);
   simulation_.run_for(20s);
-  ASSERT_NO_FATAL_FAILURE(restart_and_recover(kRestarted));
+  ASSERT_NO_FATAL_FAILURE(restart_process_and_recover(kRestarted));
   EXPECT_FALSE(is_serving(kThird));
   EXPECT_EQ(read_version(kHolder), 1);
 }

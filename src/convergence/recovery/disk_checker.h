@@ -1,0 +1,31 @@
+#pragma once
+
+#include "convergence/recovery/recovery_context.h"
+
+namespace widecore::convergence {
+
+// Compares the local disk with what a witness reports, and records a loss if the disk is behind.
+class DiskChecker {
+ public:
+  explicit DiskChecker(RecoveryContext& context) : context_(context) {}
+
+  // Starts to answer the observations of witnesses.
+  void start();
+
+  // Adds a total loss if the disk lacks `witnessed`, which a witness at `epoch` has reported.
+  void compare_position(const std::optional<DiskPosition>& witnessed, cluster::Epoch epoch,
+                        std::string_view witness_name);
+  // Errors: not_ready: the local metadata is before `epoch`.
+  Result<> compare_epoch(cluster::Epoch epoch);
+  // Errors of both: not_ready: a loss cannot be saved.
+  Task<Result<>> compare_purge_state(NodeId peer, const PurgeState& peer_state);
+  Task<Result<>> commit_losses();
+
+ private:
+  void retain_witnessed_boots(const Uuid& host_id, uint64_t last_boot_id);
+  Task<Result<DiskPosition>> handle_observation(rpc::Endpoint source, ObservationRequest request);
+
+  RecoveryContext& context_;
+};
+
+}  // namespace widecore::convergence
