@@ -62,4 +62,13 @@ void visit_items(const PartitionView& data, Visitor visit_item) {
   }
 }
 
+// Returns the lowest timestamp of the row markers and of the cells that are not deleted.
+inline Timestamp find_min_value_timestamp(Bytes partition) {
+  Timestamp timestamp = kMaxTimestamp;
+  visit_items(parse_partition(partition), [&](const DataItem& item) {
+    if (!item.is_tombstone) timestamp = std::min(timestamp, item.timestamp);
+  });
+  return timestamp;
+}
+
 }  // namespace widecore::storage

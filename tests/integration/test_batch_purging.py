@@ -31,7 +31,10 @@ def test_timed_out_batches_complete_after_an_outage_and_a_repair(
     coordinator, stopped_nodes = cluster.nodes[0], cluster.nodes[3:]
     session = cluster.open_session(coordinator)
     create_keyspace(session, "ks")
-    session.execute("CREATE TABLE t (p int, b int, PRIMARY KEY (p, b)) WITH gc_grace_seconds = 0")
+    session.execute(
+        "CREATE TABLE t (p int, b int, PRIMARY KEY (p, b)) "
+        "WITH gc_grace_seconds = 0 AND max_write_age_seconds = 0"
+    )
     session.execute(format_batch(0))
     for node in stopped_nodes:
         node.kill_process()

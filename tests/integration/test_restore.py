@@ -291,7 +291,7 @@ def test_incremental_snapshot_omits_rows_that_left_no_tombstone(
     cluster = start_cluster(ClusterOptions(node_count=1, settings=settings))
     [node] = cluster.nodes
     session = create_records_table(cluster.open_session(), replication_factor=1)
-    session.execute("ALTER TABLE records WITH gc_grace_seconds = 0")
+    session.execute("ALTER TABLE records WITH gc_grace_seconds = 0 AND max_write_age_seconds = 0")
     write_records(session, range(10))
     node.run_admin_command("snapshot", "--name=full")
     session.execute("DELETE FROM records WHERE key = 1")

@@ -41,7 +41,7 @@ DATASET_OPTIONS = (
     "--deleted-fraction=0.125",
     "--expiring-fraction=0.875",
     "--ttl=60",
-    "--table-options=gc_grace_seconds = 30",
+    "--table-options=gc_grace_seconds = 30 AND max_write_age_seconds = 30",
 )
 SAMPLE_INTERVAL_S = 10
 LATENCY_WINDOW_S = 60

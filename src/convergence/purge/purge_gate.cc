@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "model/schema.h"
+#include "model/features.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::convergence {
@@ -26,6 +26,10 @@ PurgeGate::PurgeGate() {
   clock_estimate_ = &kUnlimitedEstimate;
 }
 
+bool uses_timestamp_floor(const Schema& schema, const TableSchema& table) {
+  return is_feature_enabled(schema, Feature::timestamp_floors) && table.name != kBatchLogTableName;
+}
+
 uint64_t PurgeGate::get_purge_epoch(TableId /*table_id*/, Token token) const {
   return std::max(state_.get_reset().epoch, state_.get_range_state(token).epoch);
 }
@@ -40,8 +44,7 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key,
     const uint64_t min_epoch = range.min_copy_epoch;
     if (stamp.purge_epoch >= min_epoch) return {};
     // Nothing of a later table is purged, and its replicas need not know the epoch.
-    if (do_rounds_limit_fences_ &&
-        key.table_id >= std::max(range.fenced_table_id_limit, range.horizon.table_id_limit)) {
+    if (key.table_id >= std::max(range.fenced_table_id_limit, range.horizon.table_id_limit)) {
       return {};
     }
     refused_mutations_.increment();
@@ -118,9 +121,12 @@ WallSeconds PurgeGate::get_compaction_horizon(TableId table_id, Token token) con
 
 CleanupRule PurgeGate::get_cleanup_rule(TableId table_id, Token token) const {
   const Table* table = find_table(table_id);
-  if (table == nullptr || !is_cluster_upgraded_) return {};
-  return {state_.get_range_state(token).horizon.get_table_horizon(table_id, 0),
-          table->dropped_columns};
+  if (table == nullptr) return {};
+  const RangePurgeState& range = state_.get_range_state(token);
+  CleanupRule rule{range.horizon.get_table_horizon(table_id, 0), table->dropped_columns};
+  if (table->uses_floor)
+    rule.timestamp_floor = floors_->get_floor_at(table_id, range.floor_version);
+  return rule;
 }
 
 void PurgeGate::install_state(std::optional<PurgeState> state) {
@@ -129,13 +135,12 @@ void PurgeGate::install_state(std::optional<PurgeState> state) {
 }
 
 void PurgeGate::install_schema(const Schema& schema) {
-  is_cluster_upgraded_ = are_all_nodes_upgraded(schema);
-  do_rounds_limit_fences_ = schema.feature_level >= 2;
+  floors_ = schema.timestamp_floors;
   tables_.clear();
   for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
     for (const auto& [table_name, table] : keyspace->tables) {
       tables_.emplace_back(table->table_id, table->options.gc_grace_seconds,
-                           list_dropped_columns(*table));
+                           list_dropped_columns(*table), uses_timestamp_floor(schema, *table));
     }
   }
   std::ranges::sort(tables_, {}, &Table::id);

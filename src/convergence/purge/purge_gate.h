@@ -14,6 +14,7 @@
 namespace widecore {
 struct Schema;
 struct TableSchema;
+class TimestampFloors;
 }  // namespace widecore
 
 namespace widecore::convergence {
@@ -23,6 +24,9 @@ std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSch
 
 // False while a node may run version 0.1.0.
 bool are_all_nodes_upgraded(const Schema& schema);
+
+// False for a batch log, which no client writes, and while a node may run release 0.3.0.
+bool uses_timestamp_floor(const Schema& schema, const TableSchema& table);
 
 // One core's copy of the node's purge state. It decides which mutations the core may store and
 // which tombstones it may purge. A new gate admits everything and purges nothing.
@@ -49,10 +53,9 @@ class PurgeGate final : public replication::PurgeHooks {
   // Whether `state` has a hold that is dated more than the margin ahead of the local clock.
   bool has_future_hold(const PurgeState& state) const;
 
-  // The MergeOptions::purge_before of a partition, after the table's gc_grace_seconds. It is valid
+  // The PurgeBound::time of a partition, after the table's gc_grace_seconds. It is valid
   // on every replica, so a repair or a read may use the value of one node for all.
   WallSeconds get_purge_horizon(TableId table_id, Token token) const override;
-  // It removes nothing until all nodes are upgraded: an earlier version would copy the data back.
   CleanupRule get_cleanup_rule(TableId table_id, Token token) const override;
 
   // Between these calls, the core stores every tombstone that was not purgeable at the first.
@@ -77,17 +80,17 @@ class PurgeGate final : public replication::PurgeHooks {
     TableId id = 0;
     uint32_t gc_grace_seconds = 0;
     std::shared_ptr<const std::vector<ColumnId>> dropped_columns;
+    bool uses_floor = false;
   };
 
   const Table* find_table(TableId table_id) const;
   bool is_horizon_past(Token token) const;
 
-  bool is_cluster_upgraded_ = false;
-  bool do_rounds_limit_fences_ = false;  // Every leader sets fenced_table_id_limit.
   bool is_state_known_ = true;
   PurgeState state_;
   const cluster::ClockEstimate* clock_estimate_;
   std::vector<Table> tables_;  // Sorted by id.
+  std::shared_ptr<const TimestampFloors> floors_;
   std::shared_ptr<const PurgeGate> frozen_gate_;
   Counter& refused_mutations_ =
       register_counter("widecore_purge_refused_mutations_total",

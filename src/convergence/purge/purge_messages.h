@@ -8,13 +8,29 @@
 // The calls of purge rounds. They go to core 0 of a node.
 namespace widecore::convergence {
 
+// Since `time`, some nodes have refused the writes of coordinators that lack `version` of the
+// TimestampFloors.
+struct FloorInstallation {
+  uint64_t version = 0;
+  WallSeconds time = 0;
+  WIDECORE_FIELDS(version, time)
+
+  // Makes the statement hold for the nodes of `other` too.
+  void include_nodes(const FloorInstallation& other) {
+    version = std::min(version, other.version);
+    time = std::max(time, other.time);
+  }
+};
+
 struct PurgeProbeResponse {
   uint64_t process_id = 0;  // Random, and new in each run of the server.
   WallSeconds wall_time = 0;
   uint64_t max_epoch = 0;  // Of the requested tokens.
-  // The announcements of batch replays that the process has received. An earlier release has none.
+  // The announcements of batch replays that the process has received.
   uint64_t batch_replay_count = 0;
-  WIDECORE_FIELDS(process_id, wall_time, max_epoch, batch_replay_count)
+  // The latest that is old enough for a round which begins now. Release 0.3.0 has none.
+  FloorInstallation floors{};
+  WIDECORE_FIELDS(process_id, wall_time, max_epoch, batch_replay_count, floors)
 };
 
 struct PurgeProbeRequest {
@@ -50,11 +66,10 @@ struct PurgeStateRequest {
   // Absent if the node has lost its state.
   using Response = std::optional<PurgeState>;
 
-  // The receiver first starts a durable hold of these tables. An earlier release ignores them,
-  // which its response shows.
+  // The receiver first starts a durable hold of these tables.
   std::vector<TableId> held_table_ids;
   // If set, no round that has already probed the receiver raises its min_replay_time or horizon
-  // beyond those of the response. An earlier release ignores it.
+  // beyond those of the response.
   bool announces_batch_replay = false;
   WIDECORE_FIELDS(held_table_ids, announces_batch_replay)
 };
@@ -66,6 +81,16 @@ struct PurgeResetRequest {
 
   PurgeReset reset;
   WIDECORE_FIELDS(reset)
+};
+
+// The timestamp floors that a node needs to purge its tombstones, if they are above the present.
+using NeededFloors = std::map<TableId, Timestamp>;
+
+struct NeededFloorsRequest {
+  static constexpr rpc::Verb kVerb{150, rpc::Lane::bulk, SchedulingClass::system};
+  using Response = NeededFloors;
+
+  WIDECORE_FIELDS()
 };
 
 }  // namespace widecore::convergence

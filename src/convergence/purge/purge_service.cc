@@ -14,7 +14,7 @@
 namespace widecore::convergence {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCPURGES", 3};
+constexpr RecordFormat kStateFormat{"WCPURGES", 4};
 // The last version without the times of first writes.
 constexpr uint32_t kUntrackedStateVersion = 2;
 constexpr Duration kCallTimeout = 10s;
@@ -22,6 +22,8 @@ constexpr Duration kCallTimeout = 10s;
 // depend on it.
 constexpr Duration kMaxFenceDelay = 2s;
 constexpr Duration kRecoveryRetryInterval = 500ms;
+// A horizon is two margins behind the slowest clock, which may be one behind the local clock.
+constexpr int kFloorConfirmationMarginCount = 3;
 
 WallSeconds subtract_saturating(WallSeconds time, Duration duration) {
   return std::max<int64_t>(0, time - std::chrono::ceil<std::chrono::seconds>(duration).count());
@@ -206,6 +208,7 @@ Task<> PurgeService::start_service() {
       !is_feature_enabled(get_metadata()->get_schema(), Feature::first_write_times)) {
     spawn(record_untracked_tables());
   }
+  floors_.start_service();
   const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
     return handle_request(request);
   };
@@ -290,7 +293,17 @@ Task<Result<>> PurgeService::raise_fence_and_horizon(const PurgeRound& round, ui
   // The second margin keeps a tombstone until every write that was concurrent with it is fenced.
   state.horizon = {subtract_saturating(round.min_replay_time, options_.margin),
                    std::min(next_table_id, round.settled_table_id_limit)};
+  state.floor_version = find_confirmed_floor_version(round, state.horizon.time);
   co_return co_await raise_replicas(round, state);
+}
+
+// A write that was accepted before a floor's installation can be replayed until it is fenced. Its
+// coordinator's clock may have been one margin ahead, which is the horizon's distance to the fence.
+uint64_t PurgeService::find_confirmed_floor_version(const PurgeRound& round,
+                                                    WallSeconds horizon_time) const {
+  FloorInstallation installation = batch_log_floors_;
+  for (const auto& [node, probe] : round.probes) installation.include_nodes(probe.floors);
+  return installation.time < horizon_time ? installation.version : 0;
 }
 
 Task<PurgeHorizon> PurgeService::settle_batches(WallSeconds time) {
@@ -327,6 +340,9 @@ Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, Wal
   }
   CO_ASSIGN_OR_RETURN(const Probes probes, co_await probe_nodes(std::move(nodes), {}));
   time = std::min(time, choose_fence_time(probes));
+  // The users of a batch log that this node does not know yet have all floors that it has.
+  batch_log_floors_ = floors_.find_installation(subtract_saturating(time, options_.margin));
+  for (const auto& [node, probe] : probes) batch_log_floors_.include_nodes(probe.floors);
   CO_RETURN_IF_ERROR(
       co_await raise_nodes(probes, {.topology_epoch = topology_epoch, .min_write_time = time}));
   co_return time;
@@ -357,9 +373,6 @@ Task<Result<bool>> PurgeService::reset_fences() {
   CO_RETURN_IF_ERROR(cores_[0].cluster->get_clock_gate().check_local_clock());
   CO_RETURN_IF_ERROR(co_await cores_[0].cluster->catch_up_with_log());
   const auto metadata = get_metadata();
-  if (metadata->get_schema().feature_level < 2) {
-    co_return make_error(ErrorCode::conflict, "not all nodes are upgraded yet");
-  }
   std::vector<NodeId> nodes;
   for (size_t node = 0; node < metadata->get_nodes().size(); ++node) {
     if (metadata->get_node(node).is_participant()) nodes.push_back(node);
@@ -372,9 +385,13 @@ Task<Result<bool>> PurgeService::reset_fences() {
         state.get_min_write_time() > get_wall_seconds() || cores_[0].gate->has_future_hold(state);
     epoch = std::max({epoch, state.get_reset().epoch, state.get_max_epoch(kMinToken, kMaxToken)});
   }
-  if (!has_future_fence) co_return false;
+  const Timestamp max_floor = metadata->get_schema().timestamp_floors->get_max_floor();
+  if (!has_future_fence && max_floor < get_wall_microseconds()) co_return false;
   const WallSeconds fence_time = subtract_saturating(get_wall_seconds(), options_.margin);
   const WallSeconds horizon_time = subtract_saturating(fence_time, options_.margin);
+  if (const Timestamp limit = to_microseconds(horizon_time * 1s); max_floor > limit) {
+    CO_RETURN_IF_ERROR(co_await cores_[0].cluster->change_schema(FloorChange{.max_floor = limit}));
+  }
   // No node may accept a write while another would purge it at once.
   for (const WallSeconds max_fence_time : {UINT32_MAX, fence_time}) {
     const PurgeResetRequest request{{++epoch, horizon_time, max_fence_time}};
@@ -466,7 +483,9 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
   co_return PurgeProbeResponse{
       process_id_, clock_.get_purge_seconds(),
       cores_[0].gate->get_range_purge_epoch(request.first_token, request.last_token),
-      batch_replay_count_};
+      batch_replay_count_,
+      floors_.find_installation(subtract_saturating(
+          clock_.get_purge_seconds(), kFloorConfirmationMarginCount * options_.margin))};
 }
 
 Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest request) {

@@ -9,6 +9,7 @@
 #include "cluster/clock/clock_service.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/first_write_tracker.h"
+#include "convergence/purge/floor_service.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_messages.h"
 #include "replication/coordinator.h"
@@ -87,9 +88,10 @@ class PurgeService {
   void set_settle_function(SettleFunction settle_batches) {
     settle_batches_ = std::move(settle_batches);
   }
-  // Makes `nodes` refuse the client writes that were made before the returned time, which is `time`
-  // unless one of their clocks is slow. The writes that they admitted earlier are then visible.
-  // Errors: unavailable: a node is down. conflict: the topology epoch is not `topology_epoch`.
+  // Makes `nodes`, the replicas of all batch logs, refuse the client writes that were made before
+  // the returned time, which is `time` unless one of their clocks is slow. The writes that they
+  // admitted earlier are then visible. Errors: unavailable: a node is down. conflict: the topology
+  // epoch is not `topology_epoch`.
   //         Those of a call.
   Task<Result<WallSeconds>> fence_writes(std::set<NodeId> nodes, WallSeconds time,
                                          cluster::Epoch topology_epoch);
@@ -121,10 +123,11 @@ class PurgeService {
   // returns and retries in the background.
   Task<> record_permanent_losses(std::vector<PermanentLoss> losses);
   const PurgeState& get_state() const { return cores_[0].gate->get_state(); }
+  FloorService& get_floor_service() { return floors_; }
   // The clock that bounds this node's fences and horizons.
   cluster::ClockService& get_clock() { return clock_; }
-  // Lowers the fences, horizons and holds of all nodes to the present, and returns false if none
-  // was in the future. Only the operator knows whether the clocks are right now, or were right
+  // Lowers the fences, horizons, holds and floors of all nodes to the present, and returns false if
+  // none was in the future. Only the operator knows whether the clocks are right now, or were right
   // before. Errors: conflict: a node is not upgraded. Those of ClockGate::check_local_clock() and
   // of a call.
   Task<Result<bool>> reset_fences();
@@ -148,6 +151,7 @@ class PurgeService {
   // Sets the request's process_id and batch_replay_count for each node.
   Task<Result<>> raise_nodes(const Probes& probes, PurgeRaiseRequest request);
   Task<Result<>> raise_replicas(const PurgeRound& round, RangePurgeState range_state);
+  uint64_t find_confirmed_floor_version(const PurgeRound& round, WallSeconds horizon_time) const;
   // The last two steps of a round.
   Task<Result<>> raise_fence_and_horizon(const PurgeRound& round, uint64_t epoch);
   // Returns the latest time, up to `time`, before which all logged batches are known to be settled,
@@ -167,6 +171,8 @@ class PurgeService {
   uint64_t process_id_ = get_random()();  // Also new after a PurgeReset.
   cluster::ClockService& clock_;
   FirstWriteTracker first_writes_;
+  FloorService floors_{rpc_, clock_, cores_, options_.margin};
+  FloorInstallation batch_log_floors_;  // Of the nodes of the last fence_writes().
   Semaphore state_mutex_{1};
   // What the callers that wait for the mutex will add. One save stores all of it.
   PurgeState queued_additions_;

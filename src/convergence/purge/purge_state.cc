@@ -10,6 +10,7 @@ void RangePurgeState::raise_to(const RangePurgeState& other) {
   min_replay_time = std::max(min_replay_time, other.min_replay_time);
   horizon = std::max(horizon, other.horizon);
   fenced_table_id_limit = std::max(fenced_table_id_limit, other.fenced_table_id_limit);
+  floor_version = std::max(floor_version, other.floor_version);
 }
 
 const RangePurgeState& PurgeState::get_range_state(Token token) const {

@@ -40,7 +40,11 @@ struct RangePurgeState {
   PurgeHorizon horizon;
   // Raised with min_copy_epoch. No round has included the replicas of the tables from this id on.
   TableId fenced_table_id_limit = 0;
-  WIDECORE_FIELDS(epoch, min_copy_epoch, min_replay_time, horizon, fenced_table_id_limit)
+  // Raised with the horizon. No write that violates this version of the TimestampFloors can still
+  // be stored in the range.
+  uint64_t floor_version = 0;
+  WIDECORE_FIELDS(epoch, min_copy_epoch, min_replay_time, horizon, fenced_table_id_limit,
+                  floor_version)
 
   void raise_to(const RangePurgeState& other);
   bool operator==(const RangePurgeState&) const = default;

@@ -7,10 +7,12 @@
 #include "model/merge.h"
 #include "model/partition_transform.h"
 #include "model/table_change.h"
+#include "model/table_options.h"
 #include "replication/coordinator.h"
 #include "replication/messages/stale_write.h"
 #include "replication/routing/quorum.h"
 #include "runtime/synchronization.h"
+#include "storage/data_item.h"
 
 namespace widecore::cql {
 namespace {
@@ -23,6 +25,10 @@ constexpr size_t kMaxConcurrentWrites = 256;
 constexpr size_t kMergeFanIn = 8;
 // The memory of a mutation besides its key and partition.
 constexpr size_t kMutationOverheadBytes = 64;
+
+const TimestampFloors& get_floors(const ExecutionServices& services) {
+  return *services.cluster.get_metadata()->get_schema().timestamp_floors;
+}
 
 bool is_stale(const Result<>& status) {
   return !status && status.error().code == ErrorCode::stale_metadata;
@@ -113,6 +119,23 @@ bool MutationSet::order_key_forms() {
   return merged.view() == mutations_[0].mutation.partition;
 }
 
+Task<Result<>> MutationSet::check_timestamp_floors() const {
+  for (const TableMutation& pending : mutations_) {
+    co_await yield_if_needed();
+    const TableSchema& table = *pending.table;
+    const Timestamp floor = get_floors(services_).get_floor(table.table_id);
+    if (min_timestamp_ > floor) continue;
+    const Timestamp timestamp = storage::find_min_value_timestamp(pending.mutation.partition);
+    if (timestamp > floor) continue;
+    co_return make_invalid_error(
+        "timestamp {} is not above the timestamp floor {} of table {}.{}, so the write could "
+        "revive purged rows; use a later timestamp, or raise max_write_age_seconds={} before the "
+        "next such write becomes that old",
+        timestamp, floor, table.keyspace, table.name, get_max_write_age_seconds(table.options));
+  }
+  co_return Result<>();
+}
+
 Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options) {
   options_ = options;
   if (mutations_.size() > 1) {
@@ -128,10 +151,14 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
     operation_ = OperationKind::write;
   }
   while (true) {
-    Result<> status =
-        co_await (operation_ == OperationKind::batch_log ? write_logged_batch()
-                  : mutations_.size() == 1 ? write_mutation(mutations_[0], options_, trace_)
-                                           : write_all_mutations(options_));
+    Result<> status;
+    if (min_timestamp_ <= get_floors(services_).get_max_floor()) [[unlikely]]
+      status = co_await check_timestamp_floors();
+    if (status) [[likely]] {
+      status = co_await (operation_ == OperationKind::batch_log ? write_logged_batch()
+                         : mutations_.size() == 1 ? write_mutation(mutations_[0], options_, trace_)
+                                                  : write_all_mutations(options_));
+    }
     if (status) [[likely]]
       co_return status;
     if (is_stale(status)) {

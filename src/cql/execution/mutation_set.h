@@ -22,6 +22,10 @@ class MutationSet {
   // The bytes of `pending` must be in the arena. Errors: invalid_argument (max_write_bytes).
   Result<> add_mutation(const TableMutation& pending);
 
+  // Call with the timestamp of each statement.
+  void record_timestamp(Timestamp timestamp) {
+    min_timestamp_ = std::min(min_timestamp_, timestamp);
+  }
   // INSERT JSON also writes the columns that it does not name.
   void record_json_insert() { has_json_insert_ = true; }
   // The two keys are forms of one partition key; see cql/execution/legacy_keys.h.
@@ -41,6 +45,8 @@ class MutationSet {
   enum class Progress : uint8_t { not_stored, unknown, applied };
 
   Task<> merge_mutations();
+  // Errors: invalid_argument: a value's timestamp is at or below the floor of its table.
+  Task<Result<>> check_timestamp_floors() const;
   // Returns whether the mutations are for the two forms of one partition key, and one of them
   // contains the other. It then comes first.
   bool order_key_forms();
@@ -70,6 +76,7 @@ class MutationSet {
   // Of each of `mutations_`, over all calls of write_all_mutations().
   std::vector<Progress> progress_;
   std::vector<std::string> key_forms_;
+  Timestamp min_timestamp_ = std::numeric_limits<Timestamp>::max();
   bool writes_in_order_ = false;
   bool may_be_applied_ = false;
   bool has_json_insert_ = false;

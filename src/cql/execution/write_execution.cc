@@ -89,6 +89,7 @@ class WriteSet {
     RETURN_IF_ERROR(clock_status_);
     ASSIGN_OR_RETURN(const std::optional<Timestamp> timestamp, apply_using_clause(plan.using_plan));
     RETURN_IF_ERROR(modification.bind_values(timestamp.value_or(time_.assigned_timestamp)));
+    mutations_.record_timestamp(timestamp.value_or(time_.assigned_timestamp));
     if (plan.json) mutations_.record_json_insert();
     if (timestamp && !modification.has_ttl()) return {};
     return check_time_precision();

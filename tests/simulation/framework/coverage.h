@@ -16,7 +16,7 @@ struct CoverageProbe {
   std::string_view protocol_label = {};
 };
 
-inline constexpr std::array<CoverageProbe, 16> kCoverageProbes = {{
+inline constexpr std::array<CoverageProbe, 17> kCoverageProbes = {{
     {"local tracked reads", "widecore_coordinator_reads_total", "tracked_local"},
     {"remote tracked reads", "widecore_coordinator_reads_total", "tracked_remote"},
     {"hedges", "widecore_coordinator_hedges_total"},
@@ -28,6 +28,7 @@ inline constexpr std::array<CoverageProbe, 16> kCoverageProbes = {{
     {"skipped duplicates", "widecore_catch_up_duplicate_writes_total"},
     {"replayed batches", "widecore_cql_replayed_batches_total"},
     {"purge rounds", "widecore_purge_rounds_total"},
+    {"raised timestamp floors", "widecore_purge_floor_raises_total"},
     {"purge rounds without repair", "widecore_purge_delivery_rounds_total"},
     {"rebuilt spans", "widecore_recovery_rebuilt_spans_total"},
     {"streamed bytes", "widecore_streaming_received_bytes_total"},

@@ -9,12 +9,6 @@
 namespace widecore::simulation {
 namespace {
 
-// A write that reaches its coordinator after a newer deletion was purged is legitimately visible;
-// gc_grace_seconds exists for that case.
-bool can_delay_requests_past_purge(const Settings& settings) {
-  return settings.has_fault(FaultKind::client_partition);
-}
-
 // The share of seeds that have `kind`. It is lower for the kinds that make a seed slow.
 double get_fault_probability(FaultKind kind) {
   using enum FaultKind;
@@ -153,7 +147,7 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   if (!settings.has_fault(FaultKind::clock_skew)) settings.max_clock_skew = {};
   settings.uses_tracked_reads = random.draw_bool(0.85);
   settings.coalesces_reads = settings.has_fault(FaultKind::hot_partition);
-  settings.has_fast_purging = random.draw_bool(0.5) && !can_delay_requests_past_purge(settings);
+  settings.has_fast_purging = random.draw_bool(0.5);
   // The workload is light, so only slow cores and devices reach the branches that depend on load.
   settings.task_cost = draw_element<Duration>(random, {0us, 0us, 2us, 30us});
   settings.disk_operations_per_second = draw_element(random, {0, 0, 100'000, 5'000});

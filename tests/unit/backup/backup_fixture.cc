@@ -56,7 +56,8 @@ std::vector<std::string> BackupFixture::select_rows(std::string_view text) {
 
 void BackupFixture::create_table(int row_count, size_t value_size) {
   execute_queries(
-      {"CREATE TABLE ks.t (k int PRIMARY KEY, v text) WITH gc_grace_seconds = 0 AND compression = "
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, v text) WITH gc_grace_seconds = 0 AND "
+       "max_write_age_seconds = 0 AND compression = "
        "{}"});
   for (int key = 0; key < row_count; ++key) {
     ASSERT_OK(send_query(

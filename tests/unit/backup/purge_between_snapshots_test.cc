@@ -43,14 +43,17 @@ Task<Result<>> copy_snapshot_without_origin() {
 class PurgeBetweenSnapshotsTest : public BackupFixture {
  protected:
   void create_row() {
-    execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 0",
-                     "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
+    execute_queries(
+        {"CREATE TABLE ks.t (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 0 AND "
+         "max_write_age_seconds = 0",
+         "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
   }
   void take_snapshot(size_t index) {
     ASSERT_OK(run_command(index, "snapshot", {{"name", "backup"}}));
   }
   void purge_row() {
     execute_queries({"DELETE FROM ks.t WHERE k = 1"});
+    run_on_all_nodes("flush");
     simulation_.run_for(20s);
     run_on_all_nodes("compact");
   }
@@ -68,7 +71,7 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
     // The slow snapshots read this table last.
     execute_queries(
         {"CREATE TABLE ks.u (k int PRIMARY KEY, a int, b int, s set<int>) WITH gc_grace_seconds = "
-         "0",
+         "0 AND max_write_age_seconds = 0",
          "INSERT INTO ks.u (k, a, b, s) VALUES (1, 1, 1, {1})"});
     run_on_all_nodes("compact");
     take_snapshot(2);
@@ -92,7 +95,8 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
       }
     }
     execute_queries({"UPDATE ks.u SET a = 2, b = null, s = {2} WHERE k = 1"});
-    simulation_.run_for(8s);
+    ASSERT_OK(run_command(2, "flush"));
+    simulation_.run_for(15s);
     for (const size_t index : {0, 1}) ASSERT_OK(run_command(index, "compact"));
     ASSERT_EQ(finished_count, 0);
     ASSERT_TRUE(simulation_.run_until([&] { return finished_count == 2; }, 5min));
@@ -110,9 +114,11 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
 };
 
 TEST_F(PurgeBetweenSnapshotsTest, OverwrittenCollectionIsNotComplete) {
-  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, v set<int>) WITH gc_grace_seconds = 0",
-                   "CREATE TABLE ks.unpurged (k int PRIMARY KEY, v set<int>)",
-                   "INSERT INTO ks.t (k, v) VALUES (1, {1})"});
+  execute_queries(
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, v set<int>) WITH gc_grace_seconds = 0 AND "
+       "max_write_age_seconds = 0",
+       "CREATE TABLE ks.unpurged (k int PRIMARY KEY, v set<int>)",
+       "INSERT INTO ks.t (k, v) VALUES (1, {1})"});
   take_snapshot(2);
   execute_queries({"UPDATE ks.t SET v = {2} WHERE k = 1"});
   finish_backup_after_purge_and_restore();
@@ -180,8 +186,10 @@ TEST_F(PurgeBetweenSnapshotsTest, OutdatedSnapshotCountsAfterTheLossOfItsNode) {
 }
 
 TEST_F(PurgeBetweenSnapshotsTest, StatementWithoutItsNullIsNotComplete) {
-  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 0",
-                   "INSERT INTO ks.t (k, a, b) VALUES (1, 1, 1)"});
+  execute_queries(
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 0 AND "
+       "max_write_age_seconds = 0",
+       "INSERT INTO ks.t (k, a, b) VALUES (1, 1, 1)"});
   take_snapshot(2);
   execute_queries({"UPDATE ks.t SET a = 2, b = null WHERE k = 1"});
   finish_backup_after_purge_and_restore();
@@ -272,7 +280,7 @@ TEST_F(PurgeBetweenSnapshotsTest, PurgeUnderATemporaryGraceIsRemembered) {
   execute_queries(
       {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
   run_on_all_nodes("snapshot", {{"name", "earlier"}});
-  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0"});
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0 AND max_write_age_seconds = 0"});
   purge_row();
   execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 864000"});
   simulation_.run_for(1s);
@@ -298,7 +306,7 @@ TEST_F(PurgeBetweenSnapshotsTest, HoldDoesNotHideAPurgeUnderATemporaryGrace) {
                    "INSERT INTO ks.t (k, v) VALUES (1, 1)",
                    "CREATE TABLE ks.other (k int PRIMARY KEY, v int)"});
   run_on_all_nodes("snapshot", {{"name", "backup"}});
-  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0"});
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0 AND max_write_age_seconds = 0"});
   purge_row();
   run_on_all_nodes("restore", {{"name", "backup"},
                                {"table", "ks.other"},
@@ -382,8 +390,10 @@ TEST_F(PurgeBetweenSnapshotsTest, KnownIssueSnapshotsAroundTheFirstPurgeRoundAre
 
 // A known issue: a purged tombstone leaves no trace.
 TEST_F(PurgeBetweenSnapshotsTest, SnapshotsThatStartFarApartAreStillIncompleteWithoutDeletions) {
-  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 0",
-                   "INSERT INTO ks.t (k, a, b) VALUES (1, 1, 1)"});
+  execute_queries(
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 0 AND "
+       "max_write_age_seconds = 0",
+       "INSERT INTO ks.t (k, a, b) VALUES (1, 1, 1)"});
   take_snapshot(2);
   finish_backup_after_purge_and_restore();
   const std::string error = get_command_error(0, "check-restore");
@@ -478,7 +488,7 @@ TEST_F(PartialHoldTest, HoldThatIsLearnedFromAPeerHidesNoPurge) {
     return cluster_.get_first_core(1).rpc->call(get_metadata().get_node(holder).get_endpoint(),
                                                 request, get_monotonic_time() + 10s);
   }));
-  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0"});
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0 AND max_write_age_seconds = 0"});
   for (int key = 0; key < kRowCount; ++key) {
     ASSERT_OK(send_query(fmt::format("DELETE FROM ks.t WHERE k = {}", key)));
   }

@@ -342,6 +342,7 @@ TEST_F(RestoreTest, NodeThatLostItsTombstonesRevivesNoRowOfADroppedTable) {
   SimulatedDisk& disk = cluster_.get_machine(2).get_disk();
   const SimulatedDisk::Snapshot old_disk = disk.take_snapshot();
   execute_queries({"DELETE FROM ks.t WHERE k = 0"});
+  run_on_all_nodes("flush");
   simulation_.run_for(20s);
   run_on_all_nodes("compact");
   cluster_.get_machine(2).cut_power();

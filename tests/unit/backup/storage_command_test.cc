@@ -245,9 +245,10 @@ TEST_F(StorageCommandTest, KnownIssueSnapshotOfAReplicaThatMissedADeletionKeepsT
 }
 
 TEST_F(StorageCommandTest, ErasureAfterThePurgeLeavesNoCachedKey) {
-  execute_queries({"CREATE TABLE ks.t (k text PRIMARY KEY) WITH gc_grace_seconds = 0",
-                   "INSERT INTO ks.t (k) VALUES ('secret')",
-                   "INSERT INTO ks.t (k) VALUES ('public')"});
+  execute_queries(
+      {"CREATE TABLE ks.t (k text PRIMARY KEY) WITH gc_grace_seconds = 0 AND max_write_age_seconds "
+       "= 0",
+       "INSERT INTO ks.t (k) VALUES ('secret')", "INSERT INTO ks.t (k) VALUES ('public')"});
   run_on_all_nodes("flush");
   const auto read_and_save_keys = [&](std::string_view key) {
     for (int count = 0; count < 10; ++count) {
@@ -343,7 +344,7 @@ TEST_F(StorageCommandTest, ErasureLeavesNoKeyOfADeletedRow) {
   constexpr int kRowCount = 900;
   execute_queries(
       {"CREATE TABLE ks.t (k int, c int, d text, v text, PRIMARY KEY (k, c, d)) WITH "
-       "gc_grace_seconds = 0 AND compression = {}"});
+       "gc_grace_seconds = 0 AND max_write_age_seconds = 0 AND compression = {}"});
   const auto make_key = [](int row) {
     return fmt::format("{:04}{}", row, row % 3 == 0 ? "secret" : "public");
   };

@@ -59,9 +59,10 @@ class BatchPurgeTest : public testing::Test {
     create_table(fmt::format("{}.t", name));
   }
   void create_table(std::string_view name) {
-    ASSERT_OK(execute_query(fmt::format(
-        "CREATE TABLE {} (p int, b int, v int, PRIMARY KEY (p, b)) WITH gc_grace_seconds = 0",
-        name)));
+    ASSERT_OK(
+        execute_query(fmt::format("CREATE TABLE {} (p int, b int, v int, PRIMARY KEY (p, b)) WITH "
+                                  "gc_grace_seconds = 0 AND max_write_age_seconds = 0",
+                                  name)));
   }
 
   static std::string format_batch(int batch_id, std::vector<std::string> tables = {"k.t"}) {

@@ -13,6 +13,9 @@ class DeliveryRoundTest : public PurgeFixture {
   void wait_for_rounds() {
     advance_clocks(2 * kMargin + 1s);
     simulation.run_for(kMargin / 2 + 30s);
+    if (!raise_floors()) return;
+    skip_floor_delay();
+    simulation.run_for(kMargin / 2 + 30s);
   }
 };
 

@@ -1,6 +1,4 @@
 // Writes that reach their coordinator long after their timestamp, or twice.
-#include <gtest/gtest-spi.h>
-
 #include "cql/query_processor.h"
 #include "purge_fixture.h"
 #include "runtime/unix_time.h"
@@ -50,10 +48,6 @@ class LateWriteTest : public PurgeFixture {
     compact_all_nodes();
     ASSERT_TRUE(is_purged(0, "a"));
   }
-  void expect_revived_row() {
-    const std::vector<std::string> values = select_values("a");
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(values, IsEmpty()), "\"x\"");
-  }
 
   std::array<cql::Session, kNodeCount> sessions_{};
   Timestamp start_time_ = 0;
@@ -90,44 +84,40 @@ TEST_F(LateWriteTest, WriteWithAnOldTimestampReadsNothing) {
   EXPECT_EQ(cluster.read_metric(0, "widecore_coordinator_reads_total"), initial_read_count);
 }
 
-// Known issues: no node can tell a late write from a backfill.
-TEST_F(LateWriteTest, DelayedCopyRevivesAnExpiredRow) {
+// CQL counts a TTL from the execution, and no node can tell these requests from new writes.
+TEST_F(LateWriteTest, CopyWithoutTheTimeOfItsFirstAttemptGetsItsWholeTtl) {
   synchronize_connection(1);
   write_and_expire(kExpiringInsert, start_time_ + 1000);
   send_write(1, kExpiringInsert, start_time_ + 1000);
-  expect_revived_row();
+  EXPECT_THAT(select_values("a"), ElementsAre("x"));
+  simulation.run_for(7s);
+  EXPECT_THAT(select_values("a"), IsEmpty());
 }
 
-TEST_F(LateWriteTest, RetryAfterThePurgeRevivesAnExpiredRow) {
-  write_and_expire(kExpiringInsert, start_time_);
-  purge_on_all_nodes();
-  send_write(0, kExpiringInsert, start_time_);
-  expect_revived_row();
-}
-
-TEST_F(LateWriteTest, WriteAfterThePurgeRevivesADeletedRow) {
-  send_write(0, "DELETE FROM t WHERE k = 'a'", start_time_ + 1);
+TEST_F(LateWriteTest, ExpiredCellHidesAnOlderWriteOnlyUntilItsPurge) {
+  write_and_expire(kExpiringInsert, start_time_ + 1);
+  send_write(0, kInsert, start_time_);
+  EXPECT_THAT(select_values("a"), IsEmpty());
   purge_on_all_nodes();
   send_write(0, kInsert, start_time_);
-  expect_revived_row();
+  EXPECT_THAT(select_values("a"), ElementsAre("x"));
 }
 
-// The parameters are the statement that covers the late write, and the node that leads the repair.
-class PartialPurgeTest : public LateWriteTest,
-                         public testing::WithParamInterface<std::tuple<std::string_view, size_t>> {
-};
+// The parameter is the node that leads the repair.
+class PartialPurgeTest : public LateWriteTest, public testing::WithParamInterface<size_t> {};
 
-TEST_P(PartialPurgeTest, RepairCopiesAPurgeableTombstoneThatCoversALateWrite) {
-  const auto [deletion, leader] = GetParam();
-  send_write(0, deletion, start_time_ + 1);
+TEST_P(PartialPurgeTest, RepairCopiesAPurgeableCellThatCoversALateWrite) {
+  const size_t leader = GetParam();
+  send_write(0, kExpiringInsert, start_time_ + 1);
   simulation.run_for(7s);
-  advance_horizon("a");
+  advance_clocks(2 * kMargin + 1s);
+  ASSERT_OK(run_round("a"));
   compact_node(0);
   compact_node(2);
   ASSERT_TRUE(is_purged(0, "a"));
   ASSERT_FALSE(is_purged(1, "a"));
   ASSERT_OK(run_round("a", leader));
-  ASSERT_TRUE(is_purged(0, "a")) << "the tombstone covers nothing yet";
+  ASSERT_TRUE(is_purged(0, "a")) << "the expired cell covers nothing yet";
   send_write(0, kInsert, start_time_);
   ASSERT_THAT(select_values("a", 0, ConsistencyLevel::one), ElementsAre("x"));
   ASSERT_OK(run_round("a", leader));
@@ -139,12 +129,7 @@ TEST_P(PartialPurgeTest, RepairCopiesAPurgeableTombstoneThatCoversALateWrite) {
   for (size_t node = 0; node < kNodeCount; ++node) EXPECT_TRUE(is_purged(node, "a")) << node;
 }
 
-INSTANTIATE_TEST_SUITE_P(Deletions, PartialPurgeTest,
-                         testing::Combine(testing::Values("DELETE FROM t WHERE k = 'a'",
-                                                          "DELETE FROM t WHERE k = 'a' AND c = 0",
-                                                          "DELETE FROM t WHERE k = 'a' AND c < 9",
-                                                          kExpiringInsert),
-                                          testing::Values(0, 1)));
+INSTANTIATE_TEST_SUITE_P(Leaders, PartialPurgeTest, testing::Values(0, 1));
 
 }  // namespace
 }  // namespace widecore::replication

@@ -15,6 +15,7 @@ void PurgeFixture::SetUp() {
       "CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
   write_to_all(
       "CREATE TABLE t (k text, c int, v text, PRIMARY KEY (k, c)) WITH gc_grace_seconds = 0 "
+      "AND max_write_age_seconds = 0 "
       // The tests measure the files, and search them for values.
       "AND compression = {'enabled': false}");
 }
@@ -90,6 +91,30 @@ Result<> PurgeFixture::run_round(Bytes key, size_t node) {
 void PurgeFixture::advance_horizon(Bytes key) {
   advance_clocks(2 * kMargin + 1s);
   ASSERT_OK(run_round(key));
+  if (!raise_floors()) return;
+  skip_floor_delay();
+  ASSERT_OK(run_round(key));
+}
+
+bool PurgeFixture::raise_floors() {
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    if (cluster.is_serving(node)) flush_node(node);
+  }
+  return run_on_node(0, [](CoreServices& services) -> Task<bool> {
+    EXPECT_OK(co_await services.purge->get_floor_service().raise_floors());
+    co_return services.cluster->get_metadata()->get_schema().timestamp_floors->get_version() != 0;
+  });
+}
+
+void PurgeFixture::skip_floor_delay() {
+  constexpr Duration kDelay = 3 * kMargin + 3s;
+  simulation.run_for(100ms);
+  advance_clocks(kDelay);
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    run_on_node(node, [&](CoreServices& services) {
+      services.purge->get_floor_service().skip_time(kDelay);
+    });
+  }
 }
 
 void PurgeFixture::flush_node(size_t node) {

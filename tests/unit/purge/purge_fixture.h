@@ -37,6 +37,11 @@ class PurgeFixture : public testing::Test {
   Result<> run_round(Bytes key, size_t node = 0);
   // Advances the clocks, and makes everything purgeable that was deleted or expired before.
   void advance_horizon(Bytes key);
+  // Flushes all nodes, raises the floors to the purgeable tombstones, and returns whether any
+  // exists.
+  bool raise_floors();
+  // Advances the clocks until a round confirms the present floors.
+  void skip_floor_delay();
   void flush_node(size_t node);
   void compact_node(size_t node);
   void compact_all_nodes();

@@ -72,7 +72,9 @@ TEST(PurgeGateTest, AppliesEachFenceToItsKindOfMutation) {
   run_in_simulation([] {
     convergence::PurgeState state;
     state.raise_min_write_time(200);
-    state.raise_range_state(0, 9, {.epoch = 6, .min_copy_epoch = 5, .min_replay_time = 100});
+    state.raise_range_state(
+        0, 9,
+        {.epoch = 6, .min_copy_epoch = 5, .min_replay_time = 100, .fenced_table_id_limit = 1});
     convergence::PurgeGate gate;
     gate.install_state(state);
     const auto admits = [&](Token token, const MutationStamp& stamp) {

@@ -46,7 +46,7 @@ TEST_F(PurgeRoundTest, PurgesEachKindOfDeletionOnlyAfterRound) {
     advance_clocks(1h);
     compact_all_nodes();
     EXPECT_FALSE(is_purged(0, "a"));
-    ASSERT_OK(run_round("a"));
+    advance_horizon("a");
     compact_all_nodes();
     expect_purged_everywhere("a");
   }
@@ -60,7 +60,7 @@ TEST_F(PurgeRoundTest, KeepsTombstoneForGracePeriod) {
   write_to_all("INSERT INTO t (k, c, v) VALUES ('a', 1, 'backfill') USING TIMESTAMP 1");
   EXPECT_THAT(select_values("a"), IsEmpty());
   advance_clocks(1h);
-  ASSERT_OK(run_round("a"));
+  advance_horizon("a");
   compact_all_nodes();
   expect_purged_everywhere("a");
 }
@@ -93,6 +93,9 @@ TEST_F(PurgeRoundTest, LongAbsenceDelaysPurgeAndResurrectsNothing) {
   // The automatic repair is overdue, and completes the round by itself.
   start_nodes();
   simulation.run_for(2min);
+  EXPECT_GT(get_range_state(0, "a").horizon.time, get_time_us() / 1'000'000 - 3600);
+  // The timestamp floor is raised and confirmed.
+  simulation.run_for(5 * kMargin);
   compact_all_nodes();
   expect_purged_everywhere("a");
 }
@@ -101,13 +104,19 @@ TEST_F(PurgeRoundTest, LongAbsenceDelaysPurgeAndResurrectsNothing) {
 TEST_F(PurgeRoundTest, FailureAtAnyStepNeverPurgesUnrepairedTombstone) {
   size_t failure_count = 0;
   size_t success_count = 0;
+  // The floor is already above the tombstones below, so only the horizon delays their purge.
+  write_to_all("INSERT INTO t (k, c, v) VALUES ('row', 1, 'old') USING TIMESTAMP 1");
+  const std::string row = read_stored_partition(0, "row");
+  delete_row("row");
+  advance_horizon("row");
+  simulation.run_for(kMargin);
   for (Duration delay = 50us; delay < 5s; delay = delay * 3 / 2) {
     // A round that relies on delivery cursors is valid only for writes that catch-up knows of.
     // None runs within half of the margin after a start.
-    for (const size_t node : {0, 1}) restart_node(node);
+    for (const size_t node : {0, 1, 2}) restart_node(node);
     const std::string key = fmt::format("key{}", delay.count());
-    insert_row(key);
-    delete_row("template");
+    for (size_t node = 0; node < kNodeCount; ++node) store_partition(node, key, row);
+    write_to_all("DELETE FROM t USING TIMESTAMP 2 WHERE k = 'template' AND c = 1");
     store_partition(1, key, read_stored_partition(1, "template"));
     const int64_t deletion_time = get_time_us() / 1'000'000;
     advance_clocks(1h);

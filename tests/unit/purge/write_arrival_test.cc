@@ -157,7 +157,8 @@ TEST_P(BlockedWritePurgeTest, WriteDoesNotOutliveAPurgedTombstone) {
   simulation.run_for(1s);
   ASSERT_THAT(select_values("a"), IsEmpty()) << "the write did not wait";
   write_to_all("DELETE FROM t WHERE k = 'a'");
-  simulation.run_for(10s);
+  flush_node(0);
+  simulation.run_for(20s);
   ASSERT_OK(run_round("a"));
   compact_all_nodes();
   ASSERT_TRUE(is_purged(0, "a"));

@@ -1,0 +1,174 @@
+#include "convergence/purge/floor_service.h"
+
+#include "base/logging.h"
+#include "convergence/purge/purge_service.h"
+#include "model/features.h"
+#include "model/table_options.h"
+#include "runtime/cross_core.h"
+#include "runtime/timer.h"
+#include "runtime/unix_time.h"
+#include "storage/lsm/lsm_tree.h"
+#include "storage/store.h"
+
+namespace widecore::convergence {
+namespace {
+
+constexpr Duration kCallTimeout = 10s;
+constexpr Duration kMinInterval = 1s;
+// Each raise is a schema change, so a floor rises at most this often in max_write_age_seconds.
+constexpr int32_t kRaisesPerWriteAge = 10;
+// Far more versions than can be committed in the two margins until a round confirms one.
+constexpr size_t kMaxInstallationCount = 1024;
+
+void raise_floor(NeededFloors& floors, TableId table_id, Timestamp floor) {
+  Timestamp& stored_floor = floors.try_emplace(table_id, floor).first->second;
+  stored_floor = std::max(stored_floor, floor);
+}
+
+// Returns the floor that lets `core` purge the tombstones of `table` that are old enough.
+Task<Timestamp> find_needed_floor(const PurgeCore& core, const TableSchema& table,
+                                  WallSeconds purge_time) {
+  const PurgeState& state = core.gate->get_state();
+  const int32_t max_age = get_max_write_age_seconds(table.options);
+  // Both are 0 while the table has a hold.
+  const WallSeconds horizon =
+      state.get_max_purge_horizon(table.table_id, table.options.gc_grace_seconds);
+  const int64_t max_seconds = std::min<int64_t>(
+      state.get_max_purge_horizon(table.table_id, max_age), int64_t{purge_time} - max_age);
+  Timestamp floor = kMissingTimestamp;
+  if (horizon == 0 || max_seconds <= 0) co_return floor;
+  const storage::TableSnapshot snapshot = core.store->get_tree().get_snapshot(table.table_id);
+  for (const auto& run : snapshot->runs) {
+    for (const storage::RunFile& file : run->files) {
+      const storage::PurgeStatistics& statistics = file.sstable->get_index().purge_statistics;
+      floor = std::max(floor, statistics.find_max_purgeable_timestamp(
+                                  horizon, to_microseconds(max_seconds * 1s)));
+      co_await yield_if_needed();
+    }
+  }
+  co_return floor;
+}
+
+Task<NeededFloors> list_needed_floors(const PurgeCore& core, WallSeconds purge_time) {
+  const std::shared_ptr<const Schema> schema = core.cluster->get_metadata()->share_schema();
+  NeededFloors floors;
+  for (const auto& [keyspace_name, keyspace] : schema->keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (!uses_timestamp_floor(*schema, *table)) continue;
+      const Timestamp floor = co_await find_needed_floor(core, *table, purge_time);
+      if (floor > schema->timestamp_floors->get_floor(table->table_id)) {
+        floors[table->table_id] = floor;
+      }
+      co_await yield_if_needed();
+    }
+  }
+  co_return floors;
+}
+
+}  // namespace
+
+void FloorService::start_service() {
+  rpc_.register_call_handler<NeededFloorsRequest>(
+      [this](rpc::Endpoint /*source*/, NeededFloorsRequest) { return collect_needed_floors(); });
+  cores_[0].cluster->add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
+    if (old_metadata.get_schema().timestamp_floors->get_version() !=
+        metadata.get_schema().timestamp_floors->get_version()) {
+      spawn(SchedulingClass::system, record_installation());
+    }
+  });
+  spawn(SchedulingClass::system, record_installation());
+  spawn(SchedulingClass::system, run_schedule());
+}
+
+// The times are not saved, because a restarted node may have an older disk.
+Task<> FloorService::record_installation() {
+  const auto metadata = cores_[0].cluster->get_metadata();
+  const uint64_t version = metadata->get_schema().timestamp_floors->get_version();
+  if (version == 0) co_return;
+  co_await run_on_all_cores([this, epoch = metadata->get_epoch()] {
+    return cores_[get_core_id()].cluster->wait_for_epoch(epoch, kNoDeadline);
+  });
+  installation_times_.try_emplace(version, get_monotonic_time());
+  if (installation_times_.size() > kMaxInstallationCount) {
+    installation_times_.erase(installation_times_.begin());
+  }
+}
+
+FloorInstallation FloorService::find_installation(WallSeconds time) const {
+  if (installation_times_.empty()) return {};
+  // Both roundings make the result later.
+  const int64_t now = int64_t{clock_.get_median_seconds()} + 1;
+  for (const auto& [version, monotonic_time] : std::views::reverse(installation_times_)) {
+    const int64_t installation_time = now - (get_monotonic_time() - monotonic_time) / 1s;
+    if (installation_time < time) return {version, static_cast<WallSeconds>(installation_time)};
+  }
+  return {};
+}
+
+Task<Result<NeededFloors>> FloorService::collect_needed_floors() {
+  const auto list_floors = [this, purge_time = clock_.get_purge_seconds()] {
+    return list_needed_floors(cores_[get_core_id()], purge_time);
+  };
+  NeededFloors floors;
+  for (const NeededFloors& core_floors : co_await run_on_all_cores(list_floors)) {
+    for (const auto& [table_id, floor] : core_floors) raise_floor(floors, table_id, floor);
+  }
+  co_return floors;
+}
+
+Task<Result<>> FloorService::raise_floors() {
+  cluster::ClusterService& cluster = *cores_[0].cluster;
+  const auto metadata = cluster.get_metadata();
+  if (!is_feature_enabled(metadata->get_schema(), Feature::timestamp_floors)) co_return Result<>();
+  std::vector<Task<Result<NeededFloors>>> calls;
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (!cluster.is_node_up(node.id)) continue;
+    calls.push_back(node.id == metadata->get_local_node_id()
+                        ? collect_needed_floors()
+                        : rpc_.call(node.get_endpoint(), NeededFloorsRequest(),
+                                    get_monotonic_time() + kCallTimeout));
+  }
+  FloorChange change;
+  for (const Result<NeededFloors>& floors : co_await when_all(std::move(calls))) {
+    if (!floors) continue;
+    for (const auto& [id, floor] : *floors) raise_floor(change.raised_floors, id, floor);
+    co_await yield_if_needed();
+  }
+
+  // The periods are aligned, so that the tables with equal options share one schema change.
+  const WallSeconds now = clock_.get_purge_seconds();
+  std::map<TableId, WallSeconds> raise_times;
+  for (const auto& [keyspace_name, keyspace] : metadata->get_schema().keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      const WallSeconds period =
+          std::max(1, get_max_write_age_seconds(table->options) / kRaisesPerWriteAge);
+      const auto last_raise = raise_times_.find(table->table_id);
+      if (last_raise != raise_times_.end() && last_raise->second / period == now / period) {
+        change.raised_floors.erase(table->table_id);
+        raise_times.insert(*last_raise);
+      } else if (change.raised_floors.contains(table->table_id)) {
+        raise_times[table->table_id] = now;
+      }
+    }
+  }
+  if (change.raised_floors.empty()) co_return Result<>();
+  CO_RETURN_IF_ERROR(co_await cluster.change_schema(change));
+  raise_times_ = std::move(raise_times);
+  raise_count_.increment(change.raised_floors.size());
+  co_return Result<>();
+}
+
+// At this interval, TimestampFloors remembers a raise for far longer than its confirmation takes.
+Task<> FloorService::run_schedule() {
+  cluster::ClusterService& cluster = *cores_[0].cluster;
+  while (true) {
+    co_await sleep_for(std::max(kMinInterval, margin_));
+    const cluster::ConsensusStatus consensus = co_await cluster.get_consensus_status();
+    if (consensus.leader != cluster.get_metadata()->get_local_node_id()) continue;
+    if (const Result<> status = co_await raise_floors(); !status) {
+      log_info("the timestamp floors were not raised: {}", status.error().message);
+    }
+  }
+}
+
+}  // namespace widecore::convergence
