@@ -1,4 +1,5 @@
 #include "client/result_set.h"
+#include "convergence/recovery/recovery_service.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "simulation/framework/replica_divergence.h"
@@ -72,6 +73,7 @@ TEST_F(RegressionTest, ShortRollbackIsRepairedAlthoughTheWitnessDroppedItsBacklo
   const SimulatedDisk::Snapshot old_disk = rolled_back.get_disk().take_snapshot();
   ASSERT_TRUE(access_all_partitions(ConsistencyLevel::quorum));
   rolled_back.kill_process();
+  rolled_back.clear_shared_memory();
   rolled_back.get_disk().restore_snapshot(old_disk);
   simulation.run_for(5s);
 
@@ -83,6 +85,10 @@ TEST_F(RegressionTest, ShortRollbackIsRepairedAlthoughTheWitnessDroppedItsBacklo
   simulation.run_for(5s);
 
   cluster.start_node(1);
+  ASSERT_FALSE(simulation.run_until([&] { return cluster.has_recovered(1); }, 20s));
+  // This gives up only what node 2 may have.
+  ASSERT_OK(simulation.run_task(
+      rolled_back, [&] { return cluster.get_first_core(1).recovery->accept_data_loss(); }));
   ASSERT_TRUE(simulation.run_until([&] { return cluster.has_recovered(1); }, 1min));
   const ClusterSnapshot snapshot =
       simulation.run_task(client, [&] { return inspector.take_snapshot(); });
@@ -162,7 +168,8 @@ TEST_F(RegressionTest, NodeThatLostASchemaChangeInARollbackFormsNoQuorumWithASta
       run_query(1, "ALTER TABLE simulation.changing WITH default_time_to_live = 0");
   ASSERT_TRUE(!reply && reply.error().message.contains("is committed"));
   simulation.run_for(2s);
-  rolled_back.cut_power();
+  rolled_back.kill_process();
+  rolled_back.clear_shared_memory();
   rolled_back.get_disk().restore_snapshot(old_disk);
   // Node 1, which alone has the change, answers later than the write takes.
   for (const size_t node : {0, 2}) {

@@ -302,8 +302,12 @@ Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
   DiskPosition position = co_await context_.capture_position();
   FenceResponse response{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
                          context_.state.losses, std::move(position)};
-  // A disk that is not verified yet may turn out to be old.
-  if (!context_.unverified.is_empty()) response.losses.emplace_back();
+  // A span that is not verified yet may turn out to be old.
+  if (context_.unverified.has_whole_tables()) response.losses.emplace_back();
+  for (const auto& [table_id, spans] : context_.unverified.get_spans()) {
+    for (const TokenSpan span : spans)
+      response.losses.push_back({.table_id = table_id, .span = span});
+  }
   co_return response;
 }
 

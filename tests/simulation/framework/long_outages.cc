@@ -21,11 +21,14 @@ constexpr int kBatchCount = 6;
 // For the failure detector, and then for several purge rounds.
 constexpr Duration kPurgeOutageDuration = 15s;
 
-Task<> accept_data_loss(server::CoreServices& services) {
-  if (get_core_id() == 0) std::ignore = co_await services.recovery->accept_data_loss();
+Task<> confirm_disk(server::CoreServices& services) {
+  if (get_core_id() != 0) co_return;
+  services.cluster->confirm_disk();
+  services.recovery->trust_disk();
 }
 
-// `required_node` was down together with two others. If it cannot start, they need the operator.
+// `required_node` has restarted, and another has rebooted. If the former cannot start, the latter
+// needs the operator.
 Result<> wait_for_quorum_requests(FaultInjector& faults, TestCluster& cluster,
                                   InsertWorkload& inserts, const std::vector<size_t>& nodes,
                                   std::optional<size_t> required_node) {
@@ -45,7 +48,7 @@ Result<> wait_for_quorum_requests(FaultInjector& faults, TestCluster& cluster,
       }
       if (required_node && simulation.get_elapsed_time() > start_deadline &&
           !cluster.is_serving(*required_node)) {
-        for (const size_t each : nodes) cluster.spawn_on_cores(each, accept_data_loss);
+        for (const size_t each : nodes) cluster.spawn_on_cores(each, confirm_disk);
         required_node.reset();
       }
       simulation.run_for(kRetryInterval);
@@ -73,8 +76,7 @@ Result<> restart_nodes_beside_full_disk(FaultInjector& faults, TestCluster& clus
   if (restarts_full_node) cluster.get_machine(full_node).restart_process();
 
   const bool is_simultaneous = random.draw_bool(0.25);
-  const auto required_node =
-      restarts_full_node && is_simultaneous ? std::optional(full_node) : std::nullopt;
+  std::optional<size_t> required_node;
   for (const size_t node : {nodes[0], nodes[1]}) {
     log_info("restarting node{}", node);
     SimulatedMachine& machine = cluster.get_machine(node);
@@ -82,7 +84,11 @@ Result<> restart_nodes_beside_full_disk(FaultInjector& faults, TestCluster& clus
       cluster.terminate_node(node);
       simulation.run_until([&] { return !machine.is_running(); }, kServiceTimeout);
     }
-    if (machine.is_running()) random.draw_bool(0.5) ? machine.kill_process() : machine.cut_power();
+    if (machine.is_running() && !random.draw_bool(0.5)) {
+      machine.cut_power();
+      if (restarts_full_node) required_node = full_node;
+    }
+    machine.kill_process();
     cluster.start_node(node);
     if (is_simultaneous && node == nodes[0]) continue;
     RETURN_IF_ERROR(wait_for_quorum_requests(faults, cluster, inserts, nodes, required_node));

@@ -187,7 +187,7 @@ TEST_F(TwoReplicaReceiptTest, PendingLossOfAllReplicasInvalidatesARestore) {
 
 // A known issue: a source that has not verified its disk reports a total loss.
 TEST_F(TwoReplicaReceiptTest, KnownIssueRebuildFromUnverifiedReplicasInvalidatesARestore) {
-  for (const size_t index : {0, 2, 3, 4}) cluster_.get_machine(index).kill_process();
+  for (const size_t index : {0, 2, 3, 4}) cluster_.get_machine(index).cut_power();
   wipe_disks({1});
   for (const size_t index : cluster_.list_active_nodes()) start_node(index);
   ASSERT_EQ(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);

@@ -486,6 +486,7 @@ class UnverifiedKeyspaceRestoreTest : public DeadWitnessRestoreTest {
 
 TEST_F(UnverifiedKeyspaceRestoreTest, SnapshotOfAnotherKeyspaceStaysIntact) {
   ASSERT_FALSE(cluster_.has_recovered(3));
+  ASSERT_OK(run_command(0, "confirm-disks"));
   remove_witness_and_check_restore();
 }
 

@@ -74,7 +74,7 @@ TEST_F(BatchConsistencyTest, BatchIsCompletedWhileTheOtherDatacenterIsDown) {
       std::ignore = co_await send_query(1, format_batch(batch_id, kPartitionCount), local_quorum);
     });
     simulation_.run_for(1us * (1 << batch_id));
-    machines_[1]->cut_power();
+    machines_[1]->kill_process();
     simulation_.run_for(15s);
     counts.insert(
         count_rows(fmt::format("k.t WHERE b = {} ALLOW FILTERING", batch_id), local_quorum));
