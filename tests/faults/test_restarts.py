@@ -76,7 +76,7 @@ def wait_until_status_names_confirmation(nodes: Sequence[Node], absent_node: Nod
     def is_waiting(node: Node) -> bool:
         lines = try_admin_command(node, "status").stdout.splitlines()
         return any(
-            line.startswith(("Recovery", "Start"))
+            line.startswith(("Data", "Start"))
             and "confirm-disks" in line
             and absent_node.address in line
             for line in lines
