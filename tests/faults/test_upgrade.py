@@ -40,6 +40,10 @@ def upgrade_node(cluster: LocalCluster, node: Node) -> None:
     cluster.start_node(node)
 
 
+def count_live_nodes(node: Node) -> int:
+    return sum(member["is_up"] for member in node.run_admin_command("status")["nodes"])
+
+
 def is_refused(session: Session, statement: str) -> bool:
     try:
         session.execute(statement)
@@ -202,14 +206,13 @@ def test_old_witness_that_has_restarted_verifies_no_disk(tmp_path: Path) -> None
         upgrade_node(cluster, upgraded_node)
         upgraded_node.wait_until_recovered()
         for node in (upgraded_node, old_node):
-            node.kill_process()
+            node.cut_power()
         with use_release(PREVIOUS_RELEASE):
             cluster.start_node(old_node)
         cluster.start_node(upgraded_node)
-        # The old node serves once it has heard the upgraded one.
-        old_node.wait_until_recovered()
+        wait_until(lambda: count_live_nodes(upgraded_node) == 2, "the old node is up")
         wait_until(
-            lambda: "accept-data-loss" in str(upgraded_node.run_admin_command("status")),
+            lambda: "confirm-disks" in str(upgraded_node.run_admin_command("status")),
             "the upgraded node waits for the dead one",
         )
         cluster.start_node(dead_node)

@@ -12,7 +12,7 @@ from faults.injection import (
     list_links_between,
     replace_data_directory,
 )
-from faults.test_upgrade import set_clock_offset
+from faults.test_upgrade import count_live_nodes, set_clock_offset
 from harness.cluster import ClusterOptions, LocalCluster, select_rows, wait_until
 from harness.known_issues import assert_promise
 from harness.load import create_records_table
@@ -50,10 +50,10 @@ def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
         set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
         with use_release(PREVIOUS_RELEASE):
             cluster.start_all_nodes()
+        for member in cluster.nodes:
+            member.wait_until_recovered()
+            member.run_admin_command("confirm-clock")
         advance_purge_horizon(cluster)
-
-        def count_live_nodes() -> int:
-            return sum(member["is_up"] for member in node.run_admin_command("status")["nodes"])
 
         def has_clock_offset() -> bool:
             return "has a clock offset" in str(witness.run_admin_command("status"))
@@ -72,10 +72,10 @@ def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
         replace_data_directory(node, old_disk)
         cluster.start_node(node)
         wait_until(lambda: "will be rebuilt" in node.read_log(), "the rollback is detected")
-        wait_until(lambda: count_live_nodes() == 2, "the witness is up")
+        wait_until(lambda: count_live_nodes(node) == 2, "the witness is up")
         session = cluster.open_session(node)
         with block_links(list_links_between([node], [witness])):
-            wait_until(lambda: count_live_nodes() == 1, "the node is isolated")
+            wait_until(lambda: count_live_nodes(node) == 1, "the node is isolated")
             insert = "INSERT INTO ks.records (key, value) VALUES (1, 'new')"
             session.execute(SimpleStatement(insert, consistency_level=ConsistencyLevel.ONE))
         cluster.close_sessions()
@@ -83,7 +83,7 @@ def test_old_disk_keeps_a_write_at_one_while_an_old_peer_is_down(
             cluster.start_node(down_node)
         for member in cluster.nodes:
             member.wait_until_recovered()
-        wait_until(lambda: count_live_nodes() == 3, "all nodes are up")
+        wait_until(lambda: count_live_nodes(node) == 3, "all nodes are up")
         select = SimpleStatement("SELECT * FROM ks.records", consistency_level=ConsistencyLevel.ALL)
         rows = select_rows(cluster.open_session(node), select)
         assert_promise(rows == [(1, "new")], f"the read at ALL returned {rows}")
