@@ -4,7 +4,7 @@
 
 Release 0.3.0 read a partition above 256 KiB in chunks, at different moments, and stored each chunk as its own
 mutations. A batch with rows in two chunks was half visible until the repair ended, and for longer after a crash. Repeated merges
-hid this for partitions whose merge was small, but each review found another case that they missed ([earlier attempts](../repair-isolation.md)).
+hid this for partitions whose merge was small, but each review found another case that they missed ([earlier attempts](repair-isolation.md)).
 
 ## Decision
 

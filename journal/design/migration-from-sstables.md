@@ -2,7 +2,7 @@
 
 ## Problem
 
-The [copy through CQL](../migration.md) gave wrong results, which five expected-failure tests showed. It guessed row markers, so a row outlived
+The [copy through CQL](migration.md) gave wrong results, which five expected-failure tests showed. It guessed row markers, so a row outlived
 its values or ended early. It omitted tombstones, so a late write returned a deleted row. It duplicated a list element that was appended meanwhile.
 And it merged rows whose keys differ only in the order of a nested set. CQL can write nearly all of this, but cannot read it.
 

@@ -1,0 +1,87 @@
+# Journal
+
+Each entry records a decision, a measurement or a bug as it was at the time, with the options that lost and the guesses that were wrong.
+Later work may have replaced it. The [documentation](../README.md#documentation) describes the present.
+
+## Design decisions
+
+- [Address changes](design/address-changes.md)
+- [New requests are read last](design/admission-order.md)
+- [Atomic repair of large partitions](design/atomic-partition-copies.md)
+- [Read repair that is atomic and bounded](design/bounded-read-repair.md)
+- [The cost of a cache miss and of a replica write](design/cache-miss.md)
+- [Row cache: what to keep](design/cache-policy.md)
+- [Catch-up: log cursors against hint files](design/catch-up.md)
+- [Classic reads and internode connections](design/classic-reads.md)
+- [Client connections and admission](design/client-connections.md)
+- [Clock steps and paused nodes](design/clock-steps.md)
+- [Cost per node in a large cluster](design/cluster-size.md)
+- [Commit log](design/commit-log.md)
+- [Compaction by read role](design/compaction-by-read-role.md)
+- [Compaction: one run on disk, the rest in memory](design/compaction.md)
+- [A recursive-descent parser, and schema changes validated in the log](design/cql-parser.md)
+- [Noticing a rolled-back disk](design/disk-recovery.md)
+- [One disk scheduler and one backlog curve](design/disk-scheduler.md)
+- [Snapshots of dropped and truncated tables](design/dropped-tables.md)
+- [Decimals in keys](design/exact-keys.md)
+- [Failure detection](design/failure-detection.md)
+- [A frozen node pinned kernel memory](design/frozen-node.md)
+- [Hot keys](design/hot-keys.md)
+- [Idempotent replay](design/idempotent-replay.md)
+- [Clustering keys as comparable bytes](design/key-encoding.md)
+- [Idempotent assignment of a list](design/list-paths.md)
+- [Logged batches](design/logged-batches.md)
+- [Making memory_per_core a limit](design/memory-limit.md)
+- [Pacing merges by the flush rate](design/merge-pacing.md)
+- [The fence against outdated metadata, and truthful errors](design/metadata-fence.md)
+- [The metadata log](design/metadata-log.md)
+- [Migration from SSTables](design/migration-from-sstables.md)
+- [Migration over CQL](design/migration.md)
+- [Missing evidence counts as a loss](design/missing-evidence.md)
+- [One flat partition format](design/partition-format.md)
+- [Purging tombstones without resurrection](design/purge-horizon.md)
+- [A purge time that only elapsed time raises](design/purge-time.md)
+- [Query execution](design/query-execution.md)
+- [Batching cached reads](design/read-batching.md)
+- [One state of a partition for a whole page](design/read-views.md)
+- [Repair must not split a batch](design/repair-isolation.md)
+- [Repair protocol](design/repair.md)
+- [Which replica reads: relative scores](design/replica-score.md)
+- [Completeness of a restore, and incremental snapshots](design/restore.md)
+- [Runtime: scheduler, polling and memory](design/runtime.md)
+- [Stalls during schema changes](design/schema-change-stalls.md)
+- [Authentication and TLS](design/security.md)
+- [Cost that followed the stored size](design/size-limits.md)
+- [The slow-request log](design/slow-request-log.md)
+- [Batching socket I/O](design/socket-batching.md)
+- [SSTable compression](design/sstable-compression.md)
+- [SSTable layout: block size, compression, files and the manifest](design/sstable-layout.md)
+- [Statement ids and schema changes](design/statement-ids.md)
+- [Layout of the memtables and the row cache](design/storage-memory-layout.md)
+- [Streaming](design/streaming.md)
+- [Strict verification of a restarted disk](design/strict-disk-verification.md)
+- [Metrics by table](design/table-metrics.md)
+- [Token allocation](design/token-allocation.md)
+- [Moving ranges between nodes](design/topology-changes.md)
+- [Tracked reads](design/tracked-reads.md)
+- [Renamed fields and legacy keys](design/user-type-keys.md)
+
+## Measurements and test campaigns
+
+- [Baseline](measurements/baseline.md)
+- [The differential test on fresh seeds](measurements/differential-test.md)
+- [Restarts, slow disks and large partitions](measurements/failure-scenarios.md)
+- [Fault tests on real processes](measurements/fault-tests.md)
+- [Fuzzing the readers, and testing the installation](measurements/fuzzing-and-installation.md)
+- [Independent check of the guarantees](measurements/independent-check.md)
+- [widecore, ScyllaDB and Cassandra side by side](measurements/peers.md)
+- [Rates of 0.1.0](measurements/rates-of-0.1.0.md)
+- [Rates of `2cb554c`](measurements/rates-of-2cb554c.md)
+- [Review of the tests that changed after `eded327`](measurements/review-of-changed-tests.md)
+- [Two runs of all scenarios](measurements/scenario-runs.md)
+- [Whole-cluster simulation](measurements/simulation.md)
+- [Soak](measurements/soak.md)
+
+## Bugs
+
+The bugs have [their own index](bugs/README.md), by subsystem.

@@ -1,0 +1,347 @@
+# Bugs
+
+Each entry describes a bug as it was understood at the time. The [known issues](../../docs/known-issues.md) list those that are still open.
+
+## Backup
+
+- [An intact backup from around the first purge round is incomplete](backup/backup-around-the-first-purge-round.md)
+- [check-restore reported partial tables as complete](backup/check-restore-completeness.md)
+- [A copy of a pending snapshot returned deleted rows](backup/copy-of-pending-snapshot.md)
+- [The automatic snapshot of a damaged disk revived deleted rows](backup/damaged-snapshot-revives-rows.md)
+- [A snapshot of 0.1.0 returned purged rows](backup/first-release-snapshot-skips-check.md)
+- [A restore returned purged rows after an upgrade that replaced the nodes](backup/first-write-after-replacing-nodes.md)
+- [A restore returned rows that were deleted before the upgrade, and purged after it](backup/first-write-dated-at-upgrade.md)
+- [Fast clocks extended the purge hold of a restore](backup/hold-from-fast-clocks.md)
+- [An incremental restore chose a base without data files](backup/incremental-restore-base.md)
+- [A hold that was learned from a peer hid a purge](backup/learned-hold-hides-purge.md)
+- [check-restore forgot an outdated or a corrupt snapshot](backup/lost-restore-receipts.md)
+- [A complete restore returned deleted data after a purge between its snapshots](backup/purge-between-snapshots.md)
+- [A restart before the first purge round fails a restore](backup/restart-loses-creation-time.md)
+- [A restore omitted live columns, and filled a vector of another dimension](backup/restore-column-matching.md)
+- [A restore stayed complete after the loss of its rows](backup/restore-complete-after-data-loss.md)
+- [A restore stayed complete until its loss was accepted](backup/restore-complete-before-accepted-loss.md)
+- [A restore stayed complete while all replicas of lost rows waited](backup/restore-complete-while-all-replicas-wait.md)
+- [A restore deleted live values, and showed expired rows](backup/restore-deletes-expiring-values.md)
+- [A restore had the values of a statement without its nulls, or was falsely incomplete](backup/restore-half-statement.md)
+- [A restore into a live table returned purged rows](backup/restore-into-live-table.md)
+- [A value at the size limit could not be restored](backup/restore-size-limit.md)
+- [An unverified keyspace made the automatic snapshots of others count as damaged](backup/snapshot-damaged-by-other-keyspace.md)
+- [A snapshot held a part of a dropped column, or all of one that was dropped earlier](backup/snapshot-schema-changes.md)
+- [A stalled backup disk stops all writes](backup/stalled-backup-disk.md)
+- [TRUNCATE and DROP kept no snapshot](backup/truncate-without-snapshot.md)
+- [A rebuild from unverified replicas invalidates a restore](backup/unverified-sources-invalidate-restore.md)
+- [An automatic snapshot was not written beside a dead replica](backup/unwritten-automatic-snapshot.md)
+
+## Batches
+
+- [A batch from a superseded disk returned rows after a raise of gc_grace_seconds](batches/batch-after-raised-grace.md)
+- [A logged batch at TWO or THREE ran below a quorum](batches/batch-below-quorum.md)
+- [A logged batch stayed partial while another datacenter was down](batches/batch-in-datacenter-outage.md)
+- [A batch from a superseded disk stayed partial](batches/batch-on-returning-disk.md)
+- [A batch replay aborted a node during an upgrade and a join](batches/batch-replay-without-target.md)
+- [A pull, or a repair of two replicas, split a batch on a small partition](batches/pull-splits-batch.md)
+- [A scan showed a part of a batch on a small partition](batches/scan-splits-batch.md)
+- [A pipelined USE moved the rest of a batch to another keyspace](batches/use-splits-batch.md)
+
+## Clients
+
+- [A Node.js client that sent only batches kept an earlier field name](clients/batch-keeps-earlier-field-name.md)
+- [A prepared `SELECT *` of the C++ client returned another column on Cassandra](clients/client-wildcard-on-cassandra.md)
+- [The C++ client wrote to another cluster](clients/client-writes-to-foreign-cluster.md)
+- [One contact point failed `Session::connect`](clients/connect-fails-on-one-contact-point.md)
+- [A planned stop or a decommission failed writes of the C++ client](clients/drain-fails-writes.md)
+- [A running client stored null for a new field of a user type](clients/driver-drops-new-field.md)
+- [Two drivers repeated `PREPARE` without end](clients/endless-preparation.md)
+- [A Node.js request never ended after 2,048 statements with an altered user type](clients/nodejs-refresh-eviction.md)
+- [A key with an omitted field was a second partition](clients/omitted-key-field.md)
+- [A cut-off node made the others refuse a Node.js client's writes](clients/outdated-marker-types.md)
+- [The C++ client counted the application's computation against a timeout](clients/premature-client-timeout.md)
+
+## Clocks
+
+- [Three wrong clocks outvoted the majority](clocks/adjacent-clocks-outvote-majority.md)
+- [A restart made any clock trusted](clocks/clock-trusted-after-restart.md)
+- [Corrected clocks lost their votes when their nodes stopped](clocks/corrected-clocks-lose-votes.md)
+- [A clock correction let a write keep a wrong timestamp](clocks/correction-validates-wrong-timestamp.md)
+- [An upgraded node with a fast clock ignored the clocks of its old peers](clocks/fast-clock-ignores-old-peers.md)
+- [A founder's fast clock confirms a later step (open)](clocks/fast-founder-confirms-step.md)
+- [A founder ignored the clocks of the first members for up to 30 s](clocks/founder-ignores-new-clocks.md)
+- [A new node behind a partition confirmed a clock step](clocks/isolated-new-node-confirms-step.md)
+- [A node that started isolated dated writes by a slow clock](clocks/isolated-start-with-slow-clock.md)
+- [A join before the upgrade confirmed a clock step](clocks/join-of-earlier-release-confirms-step.md)
+- [Clocks that stayed fast for days purged unexpired values](clocks/lasting-clock-step-purges-values.md)
+- [A restart during a brief backward step delays purging](clocks/restart-during-backward-step-delays-purging.md)
+- [A member that was down during an upgrade confirmed a clock step](clocks/returning-member-confirms-step.md)
+- [A member that was down during a simultaneous upgrade confirms a step (open)](clocks/simultaneous-upgrade-confirms-step.md)
+- [A step of all clocks refused writes for a second](clocks/step-of-all-clocks-refuses-writes.md)
+- [A clock step after reset-purge-fence was trusted at once](clocks/step-trusted-after-fence-reset.md)
+- [An upgrade beside a down member adopted the time of one fast peer](clocks/upgrade-adopts-time-of-fast-peer.md)
+- [An upgrade confirms a forward clock step (narrowed)](clocks/upgrade-from-first-release-confirms-clock-step.md)
+- [Writes dated by a wrong clock](clocks/write-from-wrong-clock.md)
+
+## Core count
+
+- [A large log record stopped a change of the core count](core-count/core-change-large-record.md)
+- [A change of the core count without space could not be undone](core-count/core-change-without-space.md)
+- [An emptied store was imported as intact during a change of the core count](core-count/emptied-retired-store.md)
+- [An interrupted change of the core count fills the disk](core-count/interrupted-core-change-fills-disk.md)
+- [A retired store without its log was imported as intact](core-count/lost-log-of-retired-store.md)
+- [A new store that was lost during a change of the core count served as intact](core-count/lost-new-store-during-core-change.md)
+- [Voters with a new core count do not start beside a dead one](core-count/new-core-count-beside-dead-voter.md)
+- [A node serves empty after the loss of a whole retired generation](core-count/removed-generation.md)
+
+## CQL
+
+- [An append to many rows moved server timestamps into the future](cql/appends-advance-timestamps.md)
+- [Some literals and JSON values differed from Cassandra's](cql/cassandra-literal-forms.md)
+- [Two lists with one timestamp became a list that nobody wrote](cql/concatenated-lists.md)
+- [uuid() and now() repeated, and had no order](cql/generated-uuids.md)
+- [An isolated non-replica fails Node.js requests that bind a user type](cql/isolated-non-replica-fails-prepare.md)
+- [A column that is named like a keyword changed statement ids](cql/keyword-changes-statement-id.md)
+- [A write that waited in a socket is dated 0.1 s late (open)](cql/late-arrival-time.md)
+- [One literal blocked logins and the exit for minutes](cql/long-compilation.md)
+- [A deleted range split the read of a small partition](cql/markers-split-small-read.md)
+- [ALTER TYPE aborted the nodes that were reading the type](cql/newer-user-type-aborts-reader.md)
+- [An operator between a list and a marker ended the node](cql/operator-on-a-list-ends-the-node.md)
+- [An earlier pipelined write beat a later one](cql/pipelined-write-order.md)
+- [A prepared statement changed its types under one id](cql/prepared-type-changes-unnoticed.md)
+- [A column got the statement ids of one that a quorum recovery had lost](cql/recovery-reuses-statement-id.md)
+- [A repeated write revives an expired row (open)](cql/repeated-write-restarts-ttl.md)
+- [Replaying the same migrations changed statement ids](cql/replayed-migration-changes-id.md)
+- ['26-01-15' was stored as the year 26](cql/short-year-literal.md)
+- [A literal lost digits, and a sum became infinite](cql/silent-floating-point-loss.md)
+- [A sorted result of 200 KB was refused as too large](cql/sorted-limit-refused.md)
+- [A small LIMIT made a scan over static rows time out](cql/static-rows-slow-limited-scan.md)
+- [Static values limited each read to one row](cql/static-values-limit-reads-to-one-row.md)
+- [A type hint returned stack memory](cql/type-hint-changes-call.md)
+- [A type hint made a write do nothing](cql/type-hint-loses-write.md)
+- [One request of 2 MB took a node past 4 GiB](cql/unbounded-plan-memory.md)
+- [One filter held a core for seconds](cql/uncharged-comparisons.md)
+- [Prepared `SELECT *` statements exceeded their cache](cql/uncounted-wildcard-types.md)
+- [`SELECT *` of the C++ client exchanged two fields](cql/wildcard-ignores-moved-fields.md)
+
+## Documentation
+
+- [The tests of blocked writes did not always block their write](documentation/blocked-write-test-race.md)
+- [Statements of the manual contradicted each other](documentation/contradicting-documents.md)
+- [The C++ examples read only the first page](documentation/example-reads-one-page.md)
+- [The advice on idempotence lost list elements](documentation/idempotence-advice.md)
+
+## Erasure
+
+- [erase-deleted-data failed after an interrupted join](erasure/erasure-after-interrupted-join.md)
+- [An erasure succeeded beside a pending snapshot](erasure/erasure-beside-pending-snapshot.md)
+- [An erasure made a transient read error of a snapshot permanent](erasure/erasure-discards-unreadable-rows.md)
+- [erase-deleted-data left values in automatic snapshots, and a replay returned others](erasure/erasure-gaps-in-snapshots-and-replay.md)
+- [erase-deleted-data left the keys of deleted rows](erasure/erasure-keeps-clustering-keys.md)
+- [Deleted values survived an erasure in copied SSTables](erasure/erasure-misses-copied-sstables.md)
+- [Erasure on a decommissioned node reported a topology change](erasure/erasure-on-removed-node.md)
+- [An erasure skipped two kinds of automatic snapshot](erasure/erasure-skips-snapshots.md)
+- [A node that missed an erasure's notice streamed deleted values](erasure/missed-erasure-notice.md)
+
+## Metadata
+
+- [A node with another sharding was admitted before it was refused](metadata/admitted-with-other-sharding.md)
+- [No node starts once every running node has lost its metadata file](metadata/all-nodes-without-metadata.md)
+- [A cancelled removal had already ended the waits for the node](metadata/cancelled-removal-ends-waits.md)
+- [A copied data directory formed a second quorum](metadata/copy-second-quorum.md)
+- [A cut-off node made gocql drop the healthy nodes](metadata/cut-off-node-reports-peers-down.md)
+- [A removal that failed after its check forked the metadata log](metadata/failed-removal-forks-log.md)
+- [A rolled-back founder without its `metadata` file forked the log](metadata/founder-without-metadata.md)
+- [Four nodes kept four voters](metadata/four-voters.md)
+- [An interrupted removal ended the wait of a moved node](metadata/interrupted-removal-ends-fence.md)
+- [A lost metadata quorum was permanent](metadata/lost-metadata-quorum.md)
+- [A rolled-back voter forked the metadata log](metadata/metadata-fork.md)
+- [A moved node does not vote for a candidate of 0.2.0](metadata/moved-node-ignores-earlier-release.md)
+- [Moved nodes recommended a removal that none of them accepted](metadata/moved-survivors-refuse-removal.md)
+- [Removed nodes delayed the end of a partition](metadata/probes-of-removed-nodes.md)
+- [A quorum recovery gave contradictory advice about a member with an earlier release](metadata/recovery-advice-for-an-old-member.md)
+- [A refused removal ended the wait for the node](metadata/refused-removal-ends-wait.md)
+- [Waiting voters could not commit the removal that their status recommended](metadata/removal-after-interrupted-promotion.md)
+- [Removing one of two down voters forked the metadata log](metadata/removal-of-one-of-two-voters.md)
+- [A sole seed founded a second cluster](metadata/seed-founds-second-cluster.md)
+- [The status of a waiting voter recommended a removal that was refused](metadata/status-recommends-a-refused-removal.md)
+- [A successor that was never admitted ended the wait of restarted voters](metadata/stopped-successor-ends-wait.md)
+- [An empty successor formed a second quorum](metadata/successor-second-quorum.md)
+- [A new node took the identity of a member by its address](metadata/takeover-by-address.md)
+- [An uncommitted removal cannot be repeated beside a moved node](metadata/uncommitted-removal-beside-moved-node.md)
+- [One unresolvable seed stopped a new node](metadata/unresolvable-seed.md)
+
+## Migration
+
+- [`migrate compare` saves little progress if partition keys are unsorted](migration/compare-checkpoint-with-unsorted-keys.md)
+- [`migrate compare` reported correctly copied rows as different](migration/compare-of-unsorted-collections.md)
+- [migrate compare succeeded without comparing](migration/finished-migration-checkpoint.md)
+- [A second migrate copy duplicated list elements](migration/migration-duplicates-lists.md)
+- [migrate copy made permanent rows expire](migration/migration-expires-rows.md)
+- [A migration retried a page that was too large](migration/migration-of-an-oversized-page.md)
+- [`migrate` failed for wide tables, and advised discarding timestamps](migration/migration-of-wide-tables.md)
+- [migrate copy resumed into a truncated table](migration/migration-resumes-after-truncate.md)
+- [migrate exchanged fields, or omitted a column](migration/migration-schema-mismatch.md)
+
+## Operations
+
+- [An early SIGHUP killed a node](operations/early-hangup-signal.md)
+- [A power loss emptied the files of a local cluster](operations/launcher-files-not-durable.md)
+- [A write that waited for a slow peer was counted under `other`](operations/lease-wait-not-attributed.md)
+- [check-ready passed while the node refused all writes](operations/ready-without-log.md)
+- [scrub reported no corruption after it had found some](operations/scrub-count.md)
+- [`system.size_estimates` counted partitions many times](operations/size-estimates.md)
+- [The status of a stalled transition omitted the broken link](operations/status-omits-broken-link.md)
+- [check-safe-to-stop missed three faults of the remaining nodes](operations/stop-approved-beside-silent-faults.md)
+- [check-safe-to-stop approved stops that caused outages](operations/unsafe-stop-approved.md)
+- [The documented upgrade loop never ended with one or two local replicas](operations/upgrade-loop-with-new-flag.md)
+
+## Overload
+
+- [The peer of a closed connection could stay blocked in a write for 107 s](overload/close-with-full-window.md)
+- [Concurrent IN queries exhausted the memory](overload/concurrent-in-reads.md)
+- [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)
+- [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
+- [A node crashed after it closed a client's connection](overload/sample-of-closed-socket.md)
+- [Slow readers delayed small writes of other clients](overload/slow-readers-block-writes.md)
+- [A few slow statements stopped all requests of a core](overload/slow-statements-block-lookups.md)
+- [The C++ client moved reads when all disks became slow](overload/uniform-slowness-moves-reads.md)
+
+## Purging
+
+- [`compact` skipped purgeable tombstones while a node was down](purging/compact-skips-tombstones.md)
+- [Deleted rows of large partitions kept their space](purging/deleted-rows-keep-their-space.md)
+- [One down node stops purging everywhere (open)](purging/down-node-stops-purging.md)
+- [A few expired values or dropped columns stayed in SSTables for ever](purging/few-expired-values-stay.md)
+- [Copies of a new keyspace's rows were refused](purging/new-keyspace-purge-epoch.md)
+- [An upgrade of all nodes of 0.1.0 at once delays purging](purging/simultaneous-upgrade-delays-purging.md)
+- [An upgrade during a topology change delays purging (open)](purging/upgrade-during-join-delays-purging.md)
+- [A write that arrives after a purge revives a deleted row (open)](purging/write-after-purge.md)
+
+## Recovery
+
+- [A witness that had been down verified a rolled-back disk](recovery/absent-witness-verifies-disk.md)
+- [A blocked save stopped a witness's observations](recovery/blocked-save-stops-observations.md)
+- [Recovery discarded the last copies of LOCAL_QUORUM writes](recovery/discard-ignores-local-quorum.md)
+- [Recovery discarded the last copies of writes at ONE](recovery/discard-loses-writes-at-one.md)
+- [A run on a full disk makes the next start count as a rollback](recovery/false-loss-after-full-disk-boot.md)
+- [Intact nodes declared a total loss after 32 restarts](recovery/false-loss-after-many-restarts.md)
+- [A rebuilt node declared all of its ranges damaged again](recovery/false-loss-after-rebuild.md)
+- [Two faults of a witness's disk keep a restarted peer from serving](recovery/faulty-witness-disk-blocks-restart.md)
+- [Witnesses without the evidence verified a rolled-back disk](recovery/incomplete-witness-verifies-disk.md)
+- [The simulation gave a new member the disk of a removed one](recovery/injected-disk-of-removed-member.md)
+- [The rebuild of an old disk discarded writes from after its return](recovery/old-disk-discards-later-writes.md)
+- [An old disk that started with a slow clock discarded later writes](recovery/old-disk-with-slow-clock-discards-later-writes.md)
+- [A restarted node waits for a frozen source of dropped writes](recovery/pull-awaits-down-source.md)
+- [A decommission held core 0 of each gaining node for seconds](recovery/quadratic-loss-list.md)
+- [A rebuild ignored a replica whose removal was then cancelled](recovery/rebuild-during-cancelled-removal.md)
+- [Beside a dead node, a crash just after a partition blocks the restart](recovery/restart-after-partition-waits.md)
+- [Two restarted replicas wait for a full one (open)](recovery/restart-beside-full-replica-that-cannot-replay.md)
+- [A second restart during a removal waits for the other datacenter (open)](recovery/second-restart-during-removal.md)
+- [An old disk discards later writes beside a 0.2.0 peer that started with a slow clock](recovery/slow-old-peer-discards-later-writes.md)
+- [A recovery after a suspension is slow, and reported an outdated wait reason](recovery/slow-recovery-after-a-suspension.md)
+- [One core's stalled log stops the observations of a restarted peer](recovery/stalled-log-stops-observations.md)
+- [A witness with a stalled disk passes a rollback of the last second](recovery/stalled-witness-passes-rollback.md)
+- [A witness that was up but could not replay kept a restarted node from serving](recovery/unreachable-witness-blocks-restart.md)
+- [During an upgrade, the rebuild of an old disk discarded later writes](recovery/upgraded-old-disk-backdates-writes.md)
+- [A witness that cannot read its log keeps a restarted peer from serving](recovery/witness-cannot-read-log.md)
+- [A returning witness did not inherit the observation of a dead node](recovery/witness-inherits-no-observation.md)
+- [A witness with one frozen core keeps a restarted peer from serving](recovery/witness-with-frozen-core.md)
+
+## Repair
+
+- [Repairs found differences between identical replicas](repair/false-header-difference.md)
+- [A late repair stored rows on a former replica](repair/late-repair-on-former-replica.md)
+- [A pull read around a corrupt block, and deleted rows returned](repair/pull-reads-around-corruption.md)
+- [Read repair split the batch that had shrunk a partition](repair/read-repair-of-shrunk-partition.md)
+- [A stalled topology change stopped all repairs](repair/repair-refused-during-transition.md)
+- [A repair of selected tables skipped a part of a span after a join](repair/repair-skips-split-span.md)
+- [A repair split a batch on a core with little memory](repair/repair-with-little-memory.md)
+- [Snapshots and repairs repeated static cells for each row](repair/repeated-static-cells.md)
+- [Read repair has no limit when a quorum needs the stale replica (open)](repair/unbounded-read-repair.md)
+- [Divergence of which catch-up did not know was trusted](repair/untracked-divergence.md)
+
+## Replication
+
+- [One stopped node exhausted the file descriptors of the others](replication/backlog-exhausts-descriptors.md)
+- [Reads failed after a link had healed](replication/backoff-after-healed-link.md)
+- [A node kept forwarding to a replica that reached no other](replication/forwarding-to-isolated-replica.md)
+- [QUORUM reads failed after the disks had filled one by one](replication/quorum-read-on-full-disks.md)
+- [A replica served reads in the middle of a rate-limited replay](replication/slow-replay-ends-forwarding.md)
+- [A refused write spread from its coordinator's log](replication/stale-write-spreads.md)
+- [Newer writes starved an older one at a full log queue](replication/starved-resends.md)
+- [A write that only some replicas could log](replication/unequal-size-limits.md)
+- [A resent write reported a dropped backlog as delivered](replication/watermark-past-dropped-backlog.md)
+- [A fence beside a frozen replica made QUORUM writes time out](replication/write-times-out-after-fence.md)
+
+## Schema
+
+- [A cut-off node failed requests for a new table as Invalid](schema/cut-off-node-answers-invalid.md)
+- [A cut-off node refused the values of a newer schema as Invalid](schema/cut-off-node-refuses-values.md)
+- [Upgraded nodes executed schema changes that are unsafe beside 0.1.0](schema/drop-beside-first-release.md)
+- [The C++ client reported a dropped column as `invalid_argument`](schema/dropped-column-error-code.md)
+- [A keyspace creator's fast clock blocks other clients' DROP and TRUNCATE](schema/fast-keyspace-creator-blocks-drops.md)
+- [A state from an earlier release erased the creation timestamps](schema/fetched-state-drops-creations.md)
+- [A table stayed held during the removal of its dead replica](schema/held-table-during-removal.md)
+- [A timed-out DROP or TRUNCATE ran after its repetition](schema/late-schema-statement.md)
+- [A new field returned a lost one after the quorum recovery of a 0.2.0 cluster](schema/lost-field-of-earlier-release.md)
+- [A new field of an inner type got the index of a lost one](schema/lost-field-of-inner-type.md)
+- [A delayed TRUNCATE or DROP followed its repetition through an earlier release](schema/repetition-through-earlier-release.md)
+- [One CREATE TABLE kept nodes from rejoining](schema/schema-too-large-to-send.md)
+- [A node that missed an ALTER used the old definition at QUORUM](schema/stale-table-definition.md)
+- [A TRUNCATE ignored a replica whose removal was then cancelled](schema/truncate-during-cancelled-removal.md)
+- [TRUNCATE kept earlier writes and lost later ones](schema/truncate-without-single-point.md)
+- [A truncated log segment stopped every start](schema/truncated-log-segment.md)
+- [The type history started beside a node of 0.1.0 that had just joined](schema/type-history-beside-an-old-joiner.md)
+- [DROP KEYSPACE succeeded while a quorum still served it](schema/unconfirmed-keyspace-drop.md)
+- [The schema.cql of a table from 0.1.0 did not load](schema/unknown-compression-class.md)
+- [A schema change succeeded before it was saved](schema/unsaved-schema-change.md)
+- [Vector types were refused just after a crash](schema/vector-beside-a-crashed-node.md)
+- [Writes at ONE were discarded after a missed DROP and CREATE](schema/write-to-recreated-name.md)
+
+## Security
+
+- [A dropped superuser created itself again](security/dropped-role-changes-schema.md)
+- [A dropped role prepared statements and received events](security/dropped-role-prepares.md)
+- [Any 401 response got the superuser's password](security/password-after-any-401.md)
+- [Password changes blocked logins](security/password-changes-block-logins.md)
+- [A TLS key that every user could read was accepted](security/public-tls-key.md)
+- [A new cluster secret needed an outage](security/secret-change-needs-outage.md)
+- [A session outlived its password](security/session-outlives-password.md)
+- [Idle connections failed writes and silenced the probes](security/unauthenticated-connections.md)
+- [Clients without credentials exceeded the memory budget](security/unread-handshake-output.md)
+
+## Storage
+
+- [The row cache parsed compressed bytes as a header](storage/compressed-cache-header.md)
+- [The files of failed manifest writes could keep the disk full](storage/failed-commits-fill-disk.md)
+- [A failed commit log write ended the process](storage/failed-log-write.md)
+- [A flush of many tables made writes time out](storage/flush-of-many-tables.md)
+- [A full directory of 0.1.0 did not start](storage/full-directory-without-reserves.md)
+- [A full disk stopped a node whose files shared blocks with a copy](storage/full-disk-with-shared-blocks.md)
+- [The merge of a large partition stopped all writes of its core (narrowed)](storage/large-partition-stalls-flushes.md)
+- [A node with a full disk did not start after a power loss](storage/lost-reserve-file.md)
+- [A core without its SSTables served as intact](storage/missing-sstable-directory.md)
+- [Reads behind a range deletion stalled the core and its writes](storage/reads-behind-range-deletions.md)
+- [One damaged stretch of the log was a new loss at each restart](storage/recurring-log-damage.md)
+- [Appends grow a row until it cannot be read (open)](storage/row-grown-by-appends.md)
+- [A flush stayed slow while writes waited for it](storage/stale-flush-urgency.md)
+- [Tier merges could still starve purging](storage/tier-merges-starve-purging.md)
+- [An unreadable sector in a state file stopped the node or its peers](storage/unreadable-state-file.md)
+
+## Topology
+
+- [A new replication class changed the meaning of LOCAL_QUORUM](topology/class-change-breaks-local-quorum.md)
+- [A second change of a keyspace let one write abort every node](topology/class-change-during-transition.md)
+- [A join with a higher factor waited for a suspended node](topology/copy-waits-for-suspended-node.md)
+- [Dead and suspended replicas were not counted together](topology/dead-and-suspended-replicas.md)
+- [A dead datacenter could not be removed if two keyspaces used it](topology/dead-datacenter-of-two-keyspaces.md)
+- [A decommission left fewer nodes than the factor](topology/decommission-below-factor.md)
+- [The decommission of a drained node never ended](topology/drained-node-decommission.md)
+- [A former replica kept deleted rows](topology/former-replica-keeps-rows.md)
+- [The handover counted a resumed node that had copied nothing](topology/handover-counts-resumed-node.md)
+- [The handover took a dropped backlog for a delivered one](topology/handover-ignores-repair-marks.md)
+- [A join copied nothing for minutes](topology/join-flushes-per-span.md)
+- [A node without a link to the leader was not admitted](topology/join-without-leader-link.md)
+- [A keyspace without replicas could not get new ones](topology/keyspace-without-replicas.md)
+- [A dropped keyspace's missed ranges were applied to a new one](topology/missed-ranges-of-dropped-keyspace.md)
+- [A topology change reported a wait that had ended](topology/outdated-transition-wait-reason.md)
+- [Replicas and the query disagreed on which rows are live](topology/residual-rows.md)
+- [A topology change turned a lost range into missing rows](topology/topology-change-hides-loss.md)
+- [A write that spanned the admission of a node timed out](topology/write-times-out-during-join.md)
