@@ -250,7 +250,8 @@ Task<> DroppedTableService::run_snapshot_loop() {
     std::erase_if(next_write_times_, [&](const auto& entry) { return is_finished(entry.first); });
     Duration delay = awaited_witnesses_.empty() ? kSnapshotRetryDelay : kWitnessRetryDelay;
     for (const DroppedTable& table : state_.tables) {
-      const WallSeconds remaining_seconds = get_expiry_time(table) - get_wall_seconds();
+      const WallSeconds remaining_seconds =
+          get_expiry_time(table) - node_.get_services().clock->get_purge_seconds();
       delay = std::min<Duration>(delay, std::max<WallSeconds>(remaining_seconds, 1) * 1s);
     }
     co_await has_new_tables_.wait_for(delay);
