@@ -77,6 +77,17 @@ std::string format_ranges(std::string_view label, const Json& ranges) {
 std::string format_table_coverage(const Json& entry) {
   const std::string table = entry.at("table");
   const std::string state = entry.at("state");
+  if (state == "unknown" && entry.at("backup_time") != 0) {
+    return fmt::format(
+               "{}: UNKNOWN; deleted data may have returned. Snapshots of release 0.2.0 do not "
+               "record "
+               "when they ended. The table has no such data if all ended within gc_grace_seconds "
+               "of the "
+               "first one's start.\n",
+               table) +
+           format_names("  Restore the snapshots of these nodes", entry.at("missing_nodes")) +
+           format_names("  The snapshots of these nodes are damaged", entry.at("damaged_nodes"));
+  }
   if (state == "unknown") {
     return fmt::format(
         "{}: UNKNOWN; any token range may be missing. Snapshots of format version 1 do not record "

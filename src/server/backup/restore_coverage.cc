@@ -7,6 +7,7 @@
 #include <set>
 
 #include "runtime/scheduler.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::server {
 namespace {
@@ -144,15 +145,20 @@ bool have_keys_moved_between(const std::map<NodeId, Contribution>& restored) {
          std::ranges::any_of(restored, have_legacy_keys_moved, get_stage);
 }
 
-// Whether `snapshot` may lack a tombstone of `span` that is dated `time` or later.
-bool may_have_purged(const Contribution& snapshot, TokenSpan span, int64_t time) {
+// Whether `snapshot` may lack a tombstone of `span` that is dated `time` or later. Before
+// manifest version 5, a snapshot by command omitted what was purged until its `assumed_end_time`.
+bool may_have_purged(const Contribution& snapshot, TokenSpan span, int64_t time,
+                     WallSeconds assumed_end_time) {
   const auto grace = snapshot.origin->gc_grace_seconds.find(snapshot.table->source_id);
   if (grace == snapshot.origin->gc_grace_seconds.end()) return false;
   const std::vector<ReplicatedRange>& ranges = snapshot.placement->ranges;
   for (auto range = std::ranges::lower_bound(ranges, span.first, {},
                                              [](const auto& each) { return each.span.last; });
        range != ranges.end() && range->span.first <= span.last; ++range) {
-    if (range->final_horizon > time + grace->second) return true;
+    const bool has_frozen_horizon = range->delivered_time || snapshot.origin->is_automatic();
+    const WallSeconds horizon =
+        std::max(range->final_horizon, has_frozen_horizon ? 0 : assumed_end_time);
+    if (horizon > time + grace->second) return true;
   }
   return false;
 }
@@ -173,7 +179,7 @@ bool can_mix_tombstones_and_values(const RestoredTable& restored, const TableSch
 // restore need not have, unless it has the values of the same statement.
 Task<std::vector<std::string>> list_outdated_snapshots(
     const std::vector<Contribution>& contributions, const std::map<NodeId, Contribution>& backup,
-    int64_t backup_microseconds, const TableSchema& target) {
+    int64_t backup_microseconds, const TableSchema& target, WallSeconds assumed_end_time = 0) {
   std::set<std::string> descriptions;
   for (const Contribution& snapshot : contributions) {
     const SnapshotOrigin& origin = *snapshot.origin;
@@ -189,7 +195,7 @@ Task<std::vector<std::string>> list_outdated_snapshots(
         if (origin.is_automatic() && other.is_automatic()) return false;
         return (other.node_id != origin.node_id ||
                 other.start_microseconds != origin.start_microseconds) &&
-               may_have_purged(entry.second, range.span, time);
+               may_have_purged(entry.second, range.span, time, assumed_end_time);
       };
       if (std::ranges::none_of(backup, lacks_tombstones)) continue;
       descriptions.insert(fmt::format("'{}' of {}", origin.name,
@@ -257,6 +263,11 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
                    {part->first, next == parts.end() ? kMaxToken : next->first - 1});
     }
     co_await yield_if_needed();
+  }
+  if (coverage.state > State::incomplete) {
+    const std::vector<std::string> possibly_outdated_snapshots = co_await list_outdated_snapshots(
+        all_contributions, restored, coverage.backup_microseconds, target, get_wall_seconds());
+    if (!possibly_outdated_snapshots.empty()) coverage.state = State::unknown;
   }
   co_return coverage;
 }

@@ -9,7 +9,9 @@ namespace widecore::server {
 // How much of one source table's latest backup has been restored into one table.
 struct RestoreCoverage {
   enum class State : uint8_t {
-    unknown,     // The snapshots have format version 1, which records no ranges.
+    // The snapshots have format version 1, which records no ranges. Or they do not record their
+    // end, and one is outdated if another ended late.
+    unknown,
     incomplete,  // There are missing or partial ranges, partial columns or outdated snapshots.
     quorum,      // Every write that a majority of its replicas had is restored.
     complete,    // Every range is restored from intact snapshots of all of its replicas.

@@ -203,13 +203,27 @@ TEST_F(PurgeBetweenSnapshotsTest, SlowSnapshotsThatStartTogetherKeepTheirTombsto
   EXPECT_EQ(get_command_error(0, "check-restore", {{"table", "ks.u"}}), "");
 }
 
-// A known issue: the manifest of an earlier release does not record when its snapshot ended.
-TEST_F(PurgeBetweenSnapshotsTest, KnownIssuePurgeDuringASnapshotOfAnEarlierReleaseIsUndetected) {
+// The manifest of an earlier release does not record when its snapshot ended.
+TEST_F(PurgeBetweenSnapshotsTest, PurgeDuringASnapshotOfAnEarlierReleaseIsNotComplete) {
   ASSERT_NO_FATAL_FAILURE(restore_slow_backup(/*is_earlier_release=*/true));
   ASSERT_THAT(select_rows("SELECT JSON * FROM ks.u"),
               ElementsAre(R"({"k": 1, "a": 2, "b": 1, "s": [1, 2]})"));
   const std::string error = get_command_error(0, "check-restore", {{"table", "ks.u"}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error, ""), "error");
+  EXPECT_THAT(error, HasSubstr("UNKNOWN"));
+  EXPECT_THAT(error, HasSubstr("do not record when they ended"));
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, BackupOfAnEarlierReleaseIsCompleteWithinTheGracePeriod) {
+  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, a int, b int)",
+                   "INSERT INTO ks.t (k, a, b) VALUES (1, 1, 1)"});
+  for (const size_t index : {0, 1, 2}) {
+    take_snapshot(index);
+    ASSERT_OK(simulation_.run_task(cluster_.get_machine(index), remove_snapshot_horizons));
+  }
+  execute_queries({"TRUNCATE ks.t"});
+  simulation_.run_for(60s);
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
 }
 
 TEST_F(PurgeBetweenSnapshotsTest, SnapshotWithoutAnOriginReturnsNoPurgedRow) {
