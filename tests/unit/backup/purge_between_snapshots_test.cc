@@ -2,6 +2,7 @@
 
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_service.h"
+#include "runtime/unix_time.h"
 #include "server/backup/snapshot_format.h"
 #include "unit/backup/backup_fixture.h"
 
@@ -67,7 +68,7 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
   // Updates ks.u during two of its snapshots. An earlier release neither freezes nor records their
   // horizons.
   void restore_slow_backup(bool is_earlier_release) {
-    create_table(200, 50'000);
+    create_table(600, 50'000);
     // The slow snapshots read this table last.
     execute_queries(
         {"CREATE TABLE ks.u (k int PRIMARY KEY, a int, b int, s set<int>) WITH gc_grace_seconds = "
@@ -94,9 +95,20 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
         gate.unfreeze_horizons();
       }
     }
+    const Timestamp time_before_update =
+        simulation_.run_task(cluster_.get_client_machine(), get_wall_microseconds);
     execute_queries({"UPDATE ks.u SET a = 2, b = null, s = {2} WHERE k = 1"});
     ASSERT_OK(run_command(2, "flush"));
-    simulation_.run_for(15s);
+    const TableId table_id = get_metadata().get_schema().find_table("ks", "u")->table_id;
+    const Token token = compute_token(std::string_view("\0\0\0\1", 4));
+    const auto can_purge_update = [&](size_t index) {
+      const CleanupRule rule =
+          cluster_.get_first_core(index).purge_gate->get_cleanup_rule(table_id, token);
+      return rule.timestamp_floor >= time_before_update &&
+             rule.replicated_horizon > time_before_update / 1'000'000 + 1;
+    };
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return can_purge_update(0) && can_purge_update(1); }, 1min));
     for (const size_t index : {0, 1}) ASSERT_OK(run_command(index, "compact"));
     ASSERT_EQ(finished_count, 0);
     ASSERT_TRUE(simulation_.run_until([&] { return finished_count == 2; }, 5min));
