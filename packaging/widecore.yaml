@@ -15,6 +15,10 @@ memory_per_core: 1G
 #cluster_name: features
 #seeds: [10.0.0.1, 10.0.0.2, 10.0.0.3]
 
+# A node saves its cluster's id in /var/lib/widecore-identity/cluster_id, and then never founds or
+# joins another cluster. Give a machine that replaces a seed the id from `widecore admin status`.
+#cluster_id: 00000000-0000-0000-0000-000000000000
+
 # Different on each node.
 #listen_address: 10.0.0.1
 #rack: rack1

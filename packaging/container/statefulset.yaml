@@ -44,7 +44,7 @@ spec:
               host_id=$(printf %s "$POD_NAMESPACE/$POD_NAME" | md5sum |
                 sed -E 's/(.{8})(.{4})(.{4})(.{4})(.{12}).*/\1-\2-\3-\4-\5/')
               exec widecore server --listen-address 0.0.0.0 --advertised-address "$POD_IP" \
-                --host-id "$host_id" \
+                --host-id "$host_id" --cluster-id "${CLUSTER_ID-}" \
                 --seeds widecore-0.widecore,widecore-1.widecore,widecore-2.widecore \
                 --data-directory /var/lib/widecore/data --memory-per-core 3G \
                 --runtime-directory /run/widecore-runtime \
@@ -54,6 +54,9 @@ spec:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            - name: CLUSTER_ID  # The Job below publishes it once the cluster has formed.
+              valueFrom:
+                configMapKeyRef: {name: widecore-identity, key: cluster_id, optional: true}
           resources:
             # With the kubelet's static CPU manager, whole CPUs are exclusive to the pod.
             limits: {cpu: 4, memory: 16Gi}
@@ -112,3 +115,66 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {app: widecore}
+---
+# With this ConfigMap, pods that have lost their volumes found no second cluster. Delete it and the
+# Job together with the volumes, to start a new cluster.
+apiVersion: batch/v1
+kind: Job
+metadata: {name: widecore-identity}
+spec:
+  template:
+    spec:
+      serviceAccountName: widecore-identity
+      restartPolicy: OnFailure
+      securityContext:
+        runAsUser: 1000
+        fsGroup: 1000
+      initContainers:
+        - name: read-cluster-id
+          image: registry.example.com/widecore
+          command: [sh, -ec]
+          args:
+            - |
+              until [ -s cluster_id ]; do
+                sleep 1
+                widecore admin --host "$NODE" status --json --password-file "$PASSWORD_FILE" \
+                  --allow-plaintext-password |
+                  sed -En 's/.*"cluster_id": *"([^"]+)".*/\1/p' | tr -d '\n' >cluster_id
+              done
+          workingDir: /identity
+          env:
+            - {name: NODE, value: widecore-0.widecore}
+            - {name: PASSWORD_FILE, value: /run/widecore/password}
+          securityContext:
+            seccompProfile: {type: Localhost, localhostProfile: widecore.json}
+          volumeMounts:
+            - {name: identity, mountPath: /identity}
+            - {name: secrets, mountPath: /run/widecore, readOnly: true}
+      containers:
+        - name: publish-cluster-id
+          image: registry.k8s.io/kubectl:v1.34.0  # Use the version of your Kubernetes.
+          args: [create, configmap, widecore-identity, --from-file=/identity/cluster_id]
+          volumeMounts:
+            - {name: identity, mountPath: /identity}
+      volumes:
+        - name: identity
+          emptyDir: {}
+        - name: secrets
+          secret: {secretName: widecore, defaultMode: 0440}
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: widecore-identity}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: widecore-identity}
+rules:
+  - {apiGroups: [""], resources: [configmaps], verbs: [create]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {name: widecore-identity}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: widecore-identity}
+subjects:
+  - {kind: ServiceAccount, name: widecore-identity}

@@ -1,6 +1,7 @@
 #include "cluster/cluster_controller.h"
 
 #include "base/logging.h"
+#include "cluster/fingerprint_loop.h"
 #include "cluster/quorum_recovery.h"
 #include "cluster/replica_sets.h"
 #include "cluster/voter_policy.h"
@@ -78,6 +79,7 @@ ClusterController::Member::Member(ClusterController& controller, StoredNodeState
 
 Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by_core) {
   CO_ASSIGN_OR_RETURN(StoredNodeState stored, co_await storage_.load_state());
+  CO_RETURN_IF_ERROR(check_cluster_id(options_, stored.identity));
   formation_.emplace(
       options_, stored.identity, rpc_, transport_, storage_, start_progress_, contacts_,
       [this] { return list_voter_addresses(); },
@@ -89,7 +91,8 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
                             .client_address = options_.client_address,
                             .core_count = get_core_count(),
                             .datacenter = options_.datacenter,
-                            .rack = options_.rack};
+                            .rack = options_.rack,
+                            .machine_fingerprint = storage_.get_machine_fingerprint()};
   const bool is_new_member = !stored.metadata;
   if (const std::optional<Error>& error = options_.resolution_error) {
     if (is_new_member) co_return std::unexpected(*error);
@@ -139,6 +142,9 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
       "1 if this node's Raft state is verified and the metadata log has all of its voters.",
       [this] { return is_metadata_group_complete() ? 1 : 0; });
   CO_RETURN_IF_ERROR(co_await announce_start());
+  spawn(SchedulingClass::system,
+        run_fingerprint_loop(member_->replica, member_->log_client, local_node_id,
+                             local_node.machine_fingerprint));
   // The node now votes for the removal of the dead nodes, but serves only after its commit.
   if (member_->address_tracker.is_fence_provisional()) {
     const std::set<NodeId> no_lost_nodes;

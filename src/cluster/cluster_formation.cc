@@ -41,6 +41,16 @@ Result<> check_cluster_settings(const ClusterOptions& options) {
 
 }  // namespace
 
+Result<> check_cluster_id(const ClusterOptions& options, const NodeIdentity& identity) {
+  if (!options.cluster_id || !identity.cluster_id || options.cluster_id == identity.cluster_id) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::invalid_configuration,
+      "{} belongs to cluster {}, but the setting cluster_id or cluster_id_file has {}",
+      options.directory, format_uuid(*identity.cluster_id), format_uuid(*options.cluster_id));
+}
+
 ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity identity,
                                    rpc::RpcService& rpc, Transport& transport, NodeStorage& storage,
                                    StartProgress& progress, const std::set<SocketAddress>& contacts,
@@ -56,6 +66,8 @@ ClusterFormation::ClusterFormation(const ClusterOptions& options, NodeIdentity i
       contacts_(contacts),
       find_topology_(std::move(find_topology)),
       is_node_up_(std::move(is_node_up)) {
+  // It is not saved before the node is a member, so that a wrong setting can be corrected.
+  if (options_.cluster_id) identity_ = {options_.cluster_id};
   if (identity_.cluster_id) transport_.set_cluster_id(*identity_.cluster_id);
   rpc_.register_call_handler<DiscoveryRequest>(
       [this, list_voter_addresses = std::move(list_voter_addresses)](
@@ -123,7 +135,10 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
   CO_ASSIGN_OR_RETURN(Discovery discovery,
                       co_await discover_cluster(
                           seeds_, {identity_.is_founding ? identity_.cluster_id : std::nullopt}));
-  if (options_.unresolved_seed_error && (!discovery.cluster_id || identity_.is_founding)) {
+  const bool has_found_cluster = options_.cluster_id
+                                     ? !discovery.voter_addresses.empty()
+                                     : discovery.cluster_id && !identity_.is_founding;
+  if (options_.unresolved_seed_error && !has_found_cluster) {
     co_return std::unexpected(*options_.unresolved_seed_error);
   }
   if (!discovery.unreachable_seed_error && !founding_time_) {
@@ -135,7 +150,8 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
           ? !identity_.is_founding
           : !discovery.cluster_id && std::ranges::count(seeds_, local_node.address) != 0;
   std::optional<SocketAddress> unresponsive_contact;
-  if (discovery.voter_addresses.empty() && !discovery.unreachable_seed_error && asks_contacts) {
+  if (discovery.voter_addresses.empty() &&
+      (options_.cluster_id || (!discovery.unreachable_seed_error && asks_contacts))) {
     DiscoveryRequest request{.seeds = seeds_, .host_id = options_.host_id};
     if (seeds_.empty()) request.seeds = {local_node.address};
     Result<Discovery> contacted = co_await discover_cluster(
@@ -163,6 +179,11 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
         options_.directory));
   } else if (is_replacement()) {
     report_wait("no member has answered; to found a new cluster, unset replace_address");
+  } else if (options_.cluster_id) {
+    report_wait(fmt::format(
+        "no member of cluster {} has answered; add one to seeds; to found a new cluster instead, "
+        "unset cluster_id and delete the cluster_id_file on every node",
+        format_uuid(*options_.cluster_id)));
   } else if (identity_.is_founding) {
     co_return std::optional(make_initial_state(local_node));
   } else if (identity_.cluster_id || !is_lowest_seed()) {
@@ -197,19 +218,22 @@ Task<Result<ClusterFormation::Discovery>> ClusterFormation::discover_cluster(
     calls.push_back(rpc_.call({seed, 0}, request, get_monotonic_time() + timeout));
   }
   auto responses = co_await when_all(std::move(calls));
+  // Unlike a seed, a contact of another cluster shows no error in this node's settings.
+  const bool ignores_other_clusters = options_.cluster_id && !request.seeds.empty();
   Discovery discovery{identity_.cluster_id};
   for (size_t index = 0; index < seeds.size(); ++index) {
     const std::string seed = format_socket_address(seeds[index]);
     Result<DiscoveryResponse>& response = responses[index];
     if (!response) {
       auto error = make_error(response.error().code, "seed {}: {}", seed, response.error().message);
-      if (is_refusal(error.error())) co_return error;
+      if (is_refusal(error.error()) && !ignores_other_clusters) co_return error;
       discovery.unreachable_seed_error = error.error();
       if (response.error().code == ErrorCode::timeout &&
           rpc_.get_peer({seeds[index], 0}, rpc::Lane::control).is_connected()) {
         discovery.unresponsive_peer = seeds[index];
       }
     } else if (response->cluster_id) {
+      if (ignores_other_clusters && response->cluster_id != options_.cluster_id) continue;
       // A replacement or a node with data founds no cluster, so the admission decides.
       if (!request.seeds.empty() && response->cluster_id != identity_.cluster_id &&
           !options_.has_stored_data && !is_replacement() &&

@@ -16,13 +16,16 @@ namespace widecore::cluster {
 // The epoch of a founder's state.
 inline constexpr Epoch kFirstEpoch = 1;
 
+// Errors: invalid_configuration: `identity` has another cluster than ClusterOptions::cluster_id.
+Result<> check_cluster_id(const ClusterOptions& options, const NodeIdentity& identity);
+
 // Makes a new node a member, and tells other new nodes about the cluster. It runs on core 0.
 //
 // Only the lowest seed founds a cluster, and only after every other seed has first denied having
 // one and then durably recorded the new id. So while one seed keeps its disk, the seed list cannot
 // yield a second cluster. Before that, each seed asks the nodes that have connected to it,
 // and joins their cluster if that knows its seeds or its host id. If the cluster cannot tell,
-// the operator decides.
+// the operator decides. A node with ClusterOptions::cluster_id acts as if it had recorded that id.
 class ClusterFormation {
  public:
   // `list_voter_addresses` and `find_topology` return nothing until the node is a member.

@@ -56,8 +56,9 @@ struct NodeInfo {
   // The addresses are those of the greatest known AddressClaim, so they may differ between two
   // nodes at one epoch. No command of the log may depend on them.
   uint64_t address_version = 0;
+  uint64_t machine_fingerprint = 0;  // See read_machine_fingerprint(). 0 until it is recorded.
   WIDECORE_FIELDS(id, host_id, incarnation, address, client_address, core_count, datacenter, rack,
-                  tokens, has_rejoined, state, address_version)
+                  tokens, has_rejoined, state, address_version, machine_fingerprint)
 
   rpc::Endpoint get_endpoint(CoreId core = 0) const { return {address, core, host_id}; }
   AddressClaim get_address_claim() const { return {id, address_version, address, client_address}; }

@@ -32,13 +32,14 @@ struct ClusterOptions {
   // Holds the node's identity and the metadata. It is created if it is missing.
   std::string directory;
   std::string cluster_name;
+  std::optional<Uuid> cluster_id;  // If set, the node founds no cluster, and joins only this one.
   // Internode addresses. A new cluster forms once all of them run; afterwards one is enough. An
   // empty list stands for the node's own address.
   std::vector<SocketAddress> seeds;
   // What `seeds` were resolved from, if anything. A name may resolve to another address later.
   std::vector<std::string> seed_names;
   // If set, the node has this host id. Without data, it is then the member with that id, or else a
-  // new one. Otherwise a node without data is the member that has its address.
+  // new one. Otherwise a node without data is the member with its address and its machine.
   std::optional<Uuid> host_id;
   SocketAddress client_address;
   // When the node first joins, it takes over the tokens of the dead node with this address.

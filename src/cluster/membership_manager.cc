@@ -307,22 +307,34 @@ Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
 }
 
 // An address does not tell a member that has lost its disk from a new node, whose takeover discards
-// the member's intact disk. A rebuild makes that good only for ranges with another replica.
+// the member's intact disk. The fingerprint does, but the disk may merely be unmounted, and a
+// rebuild restores only ranges with another replica.
 Task<Result<>> MembershipManager::check_takeover_by_address(const JoinRequest& request) const {
   const std::shared_ptr<const Topology> topology = replica_.get_state().topology;
   const NodeInfo* member = find_predecessor(*topology, request);
-  if (member == nullptr || request.has_configured_host_id || request.has_stored_data ||
-      request.is_takeover_forced || find_replaced_node(*topology, request) == member) {
+  if (member == nullptr || request.has_configured_host_id || request.is_takeover_forced ||
+      find_replaced_node(*topology, request) == member) {
     co_return Result<>();
   }
   const ReplicaSets replica_sets = co_await list_replica_sets(replica_.get_state(), member->id);
-  if (!replica_sets.contains({member->id})) co_return Result<>();
-  co_return make_error(
-      ErrorCode::already_exists,
-      "this node has no data and the address of host id {}, which has the only replica of some "
-      "ranges; waiting for that member to start at another address; if its data is lost, run "
-      "accept-data-loss on this node",
-      format_uuid(member->host_id));
+  if (!request.has_stored_data && replica_sets.contains({member->id})) {
+    co_return make_error(
+        ErrorCode::already_exists,
+        "this node has no data and the address of host id {}, which has the only replica of some "
+        "ranges; waiting for that member to start at another address; if its data is lost, run "
+        "accept-data-loss on this node",
+        format_uuid(member->host_id));
+  }
+  if (member->machine_fingerprint == 0 ||
+      member->machine_fingerprint != request.node.machine_fingerprint) {
+    co_return make_error(
+        ErrorCode::already_exists,
+        "this node has the address of host id {}, but is not known to have that member's machine "
+        "and data directory; to become that member, set host_id to its id, or run accept-data-loss "
+        "on this node; to join as a new one, set another host_id",
+        format_uuid(member->host_id));
+  }
+  co_return Result<>();
 }
 
 // The predecessor may have moved while this node was unreachable.
@@ -343,6 +355,10 @@ Task<Result<>> MembershipManager::admit_waiting_nodes() {
     co_await yield_if_needed();
     if (!check_admissible(request, replica_.get_state())) continue;
     log_info("admitting node {}", format_socket_address(address));
+    // Nodes of an earlier release would apply the entry without it.
+    if (!is_feature_enabled(*replica_.get_state().schema, Feature::machine_fingerprints)) {
+      request.node.machine_fingerprint = 0;
+    }
     nodes.push_back(std::move(request));
   }
   if (nodes.empty()) co_return Result<>();

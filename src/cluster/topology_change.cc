@@ -219,10 +219,18 @@ Result<> apply_change(Topology& topology, MetadataVersion& /*version*/,
   return {};
 }
 
+Result<> apply_change(Topology& topology, MetadataVersion& /*version*/,
+                      const RecordMachineFingerprint& change) {
+  RETURN_IF_ERROR(check_is_participant(topology, change.node));
+  topology.nodes[change.node].machine_fingerprint = change.fingerprint;
+  return {};
+}
+
 bool affects_placement(const TopologyChange& change) {
   return !std::holds_alternative<SuspendNodes>(change) &&
          !std::holds_alternative<ResumeNode>(change) &&
          !std::holds_alternative<ChangeCoreCount>(change) &&
+         !std::holds_alternative<RecordMachineFingerprint>(change) &&
          !std::holds_alternative<RecordAddressClaim>(change);
 }
 

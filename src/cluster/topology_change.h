@@ -68,10 +68,17 @@ struct RecordAddressClaim {
   WIDECORE_FIELDS(claim)
 };
 
+// Only an empty node with this fingerprint may become `node` by having its address.
+struct RecordMachineFingerprint {
+  NodeId node = 0;
+  uint64_t fingerprint = 0;
+  WIDECORE_FIELDS(node, fingerprint)
+};
+
 // The index is stored in the metadata log: append new alternatives at the end.
-using TopologyChange =
-    std::variant<DecommissionNode, RemoveNodes, AdvanceTransition, CancelTransition, SuspendNodes,
-                 ResumeNode, ChangeCoreCount, ExtendTransition, RecordAddressClaim>;
+using TopologyChange = std::variant<DecommissionNode, RemoveNodes, AdvanceTransition,
+                                    CancelTransition, SuspendNodes, ResumeNode, ChangeCoreCount,
+                                    ExtendTransition, RecordAddressClaim, RecordMachineFingerprint>;
 
 // The schema and the topology after a change.
 struct MetadataVersion {

@@ -44,6 +44,10 @@ Setting define_setting(std::string name, T C::* member, std::type_identity_t<T> 
 std::vector<Setting> build_settings() {
   return {
       define_setting("cluster_name", &C::cluster_name, "Equal on all nodes of a cluster."),
+      define_setting("cluster_id", &C::cluster_id,
+                     "The cluster's UUID. If set, the node founds no cluster and joins no other."),
+      define_setting("cluster_id_file", &C::cluster_id_file,
+                     "Holds cluster_id, on another disk than the data. The node writes it once."),
       define_setting("data_directory", &C::data_directory,
                      "Holds all persistent state. Its filesystem should support O_DIRECT."),
       define_setting("runtime_directory", &C::runtime_directory,
@@ -252,9 +256,10 @@ Result<Configuration> load_configuration_file(const std::string& path) {
   if (const Result<> result = apply_yaml_settings(configuration, yaml); !result) {
     return make_error(ErrorCode::invalid_configuration, "{}: {}", path, result.error().message);
   }
-  for (const auto member : {&C::data_directory, &C::runtime_directory, &C::superuser_password_file,
-                            &C::cluster_secret_file, &C::alternate_cluster_secret_file,
-                            &C::tls_certificate_file, &C::tls_key_file, &C::tls_ca_file}) {
+  for (const auto member :
+       {&C::data_directory, &C::runtime_directory, &C::cluster_id_file, &C::superuser_password_file,
+        &C::cluster_secret_file, &C::alternate_cluster_secret_file, &C::tls_certificate_file,
+        &C::tls_key_file, &C::tls_ca_file}) {
     std::string& value = configuration.*member;
     if (!value.empty()) value = std::filesystem::path(path).parent_path() / value;
   }

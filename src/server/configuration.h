@@ -19,6 +19,7 @@ namespace widecore::server {
 struct Configuration {
   std::string cluster_name = "widecore";
   std::optional<Uuid> cluster_id;
+  std::string cluster_id_file;
   std::string data_directory = "data";
   std::string runtime_directory = "/dev/shm";
   std::string datacenter = "datacenter1";

@@ -30,6 +30,7 @@
 #include "server/backup/erasure_notice.h"
 #include "server/backup/restore_ledger.h"
 #include "server/certificate_reload.h"
+#include "server/cluster_id_file.h"
 #include "server/core_redistribution.h"
 #include "server/cql_acceptor.h"
 #include "server/cql_server.h"
@@ -348,6 +349,8 @@ Task<Result<>> Node::create_replica_services() {
   cluster::ClusterOptions cluster_options = co_await make_cluster_options(configuration_);
   if (founding_delay_) cluster_options.founding_delay = *founding_delay_;
   cluster_options.has_stored_data = co_await has_stored_data(*this);
+  CO_ASSIGN_OR_RETURN(cluster_options.cluster_id,
+                      co_await load_configured_cluster_id(configuration_));
   CO_ASSIGN_OR_RETURN(cluster_options.host_id,
                       find_configured_host_id(configuration_, get_services().security->tls.get()));
   CO_RETURN_IF_ERROR(co_await run_on_all_cores_until_error([&]() -> Task<Result<>> {
@@ -427,6 +430,8 @@ Task<Result<>> Node::join_cluster() {
   CoreServices& services = get_services();
   CO_RETURN_IF_ERROR(services.rpc->start_listening(collect_services(&CoreServices::rpc)));
   CO_RETURN_IF_ERROR(co_await services.cluster->start(collect_services(&CoreServices::cluster)));
+  co_await save_cluster_id(configuration_,
+                           services.cluster->get_metadata()->get_topology().cluster_id);
   const uint32_t cluster_ignore_msb = services.cluster->get_metadata()->get_ignore_msb();
   if (cluster_ignore_msb == configuration_.sharding_ignore_msb) co_return Result<>();
   co_return make_error(ErrorCode::invalid_configuration,

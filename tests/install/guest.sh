@@ -24,6 +24,7 @@ systemctl enable --now widecore
 wait_until_ready
 [[ $(stat --format %U "/proc/$(get_service_pid)") == widecore ]]
 grep -E 'open files|locked memory' "/proc/$(get_service_pid)/limits"
+[[ -s /var/lib/widecore-identity/cluster_id && -s /run/widecore/widecore-127.0.0.1-7000.position ]]
 run_main_job
 
 systemctl kill --signal KILL widecore

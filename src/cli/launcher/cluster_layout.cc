@@ -15,7 +15,11 @@ using server::CpuList;
 
 constexpr uint32_t kDefaultNodeCount = 3;
 constexpr uint32_t kMaxSeedCount = 3;
-constexpr const char* kDataDirectoryName = "data";
+// The settings that name an entry of the node's directory.
+constexpr std::pair<std::string Configuration::*, const char*> kNodePaths[] = {
+    {&Configuration::data_directory, "data"},
+    {&Configuration::runtime_directory, kRuntimeLinkName},
+    {&Configuration::cluster_id_file, "cluster_id"}};
 
 // What a new node needs in addition to the first node's configuration. It is kept in cluster.json.
 struct Layout {
@@ -81,6 +85,10 @@ Result<> apply_size_flags(Configuration& configuration, const LayoutFlags& flags
 // Applies the --set flags, and writes the file unless the result is invalid.
 Result<> save_configuration(const NodeProcess& node, Configuration configuration,
                             const LayoutFlags& flags) {
+  // The file of an earlier release lacks some of them.
+  for (const auto& [member, name] : kNodePaths) {
+    if (configuration.*member == Configuration().*member) configuration.*member = name;
+  }
   for (const std::string_view assignment : flags.settings) {
     const size_t separator = assignment.find('=');
     if (separator == assignment.npos) {
@@ -91,12 +99,9 @@ Result<> save_configuration(const NodeProcess& node, Configuration configuration
                                           assignment.substr(separator + 1)));
   }
   // A relative path lets the cluster's directory be moved.
-  if (configuration.data_directory == node.get_directory() / kDataDirectoryName) {
-    configuration.data_directory = kDataDirectoryName;
-  }
-  if (configuration.runtime_directory == node.get_directory() / kRuntimeLinkName ||
-      configuration.runtime_directory == Configuration().runtime_directory) {
-    configuration.runtime_directory = kRuntimeLinkName;
+  for (const auto& [member, name] : kNodePaths) {
+    std::string& path = configuration.*member;
+    if (path == node.get_directory() / name) path = name;
   }
   RETURN_IF_ERROR(server::validate_configuration(configuration));
   std::error_code ignored_error;  // Writing the file then fails.
@@ -127,13 +132,29 @@ Result<Configuration> load_or_derive_configuration(const NodeProcess& node, cons
     configuration.rack =
         fmt::format("rack{}", index / layout.datacenter_count % layout.rack_count + 1);
   }
-  configuration.data_directory = kDataDirectoryName;
-  configuration.runtime_directory = kRuntimeLinkName;
+  for (const auto& [member, name] : kNodePaths) configuration.*member = name;
   configuration.seeds.clear();
   for (uint32_t number = 1; number <= std::min(node_count, kMaxSeedCount); ++number) {
     configuration.seeds.push_back(layout.address_prefix + std::to_string(number));
   }
   return configuration;
+}
+
+// If no node runs or has data, nothing is left of the cluster, and the nodes may found a new one.
+Result<> remove_id_of_erased_cluster(const std::vector<NodeProcess>& nodes) {
+  std::vector<fs::path> id_paths;
+  std::error_code error;
+  for (const NodeProcess& node : nodes) {
+    ASSIGN_OR_RETURN(const Configuration configuration,
+                     server::load_configuration_file(node.get_configuration_path()));
+    if (node.find_pid() || !(fs::is_empty(configuration.data_directory, error) ||
+                             error == std::errc::no_such_file_or_directory)) {
+      return {};
+    }
+    id_paths.emplace_back(configuration.cluster_id_file);
+  }
+  for (const fs::path& path : id_paths) fs::remove(path, error);  // Otherwise the node waits.
+  return {};
 }
 
 }  // namespace
@@ -163,6 +184,7 @@ Result<std::vector<NodeProcess>> configure_cluster(const fs::path& directory,
   const uint32_t node_count = flags.node_count.value_or(
       existing_nodes.empty() ? kDefaultNodeCount : existing_nodes.back().get_number());
   RETURN_IF_ERROR(make_node_address(layout, node_count));
+  RETURN_IF_ERROR(remove_id_of_erased_cluster(existing_nodes));
 
   std::vector<NodeProcess> nodes;
   for (uint32_t number = 1; number <= node_count; ++number) {

@@ -104,6 +104,7 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   status["problems"] = health.problems;
   status["is_safe_to_stop"] = health.stop_hazards.empty();
   status["stop_hazards"] = health.stop_hazards;
+  status["cluster_id"] = format_uuid(cluster.get_metadata()->get_topology().cluster_id);
   status["peer_count"] = count_peers(*cluster.get_metadata());
   status["storage"] = co_await describe_storage(node);
   status["nodes"] = co_await describe_members(cluster);
@@ -127,6 +128,7 @@ std::string format_status(const Json& status) {
                                                    {"State", status.at("state")},
                                                    {"Version", status.at("version")},
                                                    {"Cluster", status.at("cluster_name")}};
+  if (status.contains("cluster_id")) summary.push_back({"Cluster id", status.at("cluster_id")});
   if (!status.value("topology_change", "").empty()) {
     summary.push_back({"Topology", status.at("topology_change")});
   }

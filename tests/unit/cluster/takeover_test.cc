@@ -393,18 +393,6 @@ TEST(TakeoverTest, NodeWithForeignDataOrAnotherShardingIsNotAdmitted) {
 }
 
 // Known issues: the nodes that start have the same input as in a run in which they must serve.
-TEST(IndistinguishableStartTest, UnreachableSoleSeedWithAnEmptyDiskFoundsACluster) {
-  TestCluster cluster(1, 3);
-  TestNode& seed_node = cluster.nodes[0];
-  for (TestNode& node : cluster.nodes) node.options.seeds = {seed_node.get_address()};
-  start_with_table(cluster, 3);
-  seed_node.machine->cut_power();
-  seed_node.machine->get_disk().wipe_contents();
-  cluster.simulation.isolate_machine(*seed_node.machine);
-  TestCluster::start_node(seed_node);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.wait_for_start(seed_node)), "wait_for_start");
-}
-
 TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
   TestCluster cluster(1, 3);
   std::deque<TestNode>& nodes = cluster.nodes;
@@ -423,19 +411,6 @@ TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
   ASSERT_OK(cluster.change_schema(nodes[1], make_keyspace("first")));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.change_schema(nodes[0], make_keyspace("second"))),
                           "change_schema");
-}
-
-TEST(IndistinguishableStartTest, NewNodeWithoutAHostIdBecomesTheMemberAtItsAddress) {
-  TestCluster cluster(1, 4, 1);
-  start_with_table(cluster, 3);
-  const NodeId member_id = cluster.nodes[3].get_id();
-  TestNode& new_node = cluster.add_node(1);
-  cluster.nodes[3].machine->cut_power();
-  cluster.simulation.swap_addresses(*cluster.nodes[3].machine, *new_node.machine);
-  new_node.options.client_address = cluster.nodes[3].options.client_address;
-  TestCluster::start_node(new_node);
-  const bool is_takeover = cluster.wait_for_start(new_node) && new_node.get_id() == member_id;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_takeover), "is_takeover");
 }
 
 }  // namespace
