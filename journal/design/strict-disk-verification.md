@@ -32,6 +32,9 @@ node that saves it. The barrier needs no fence and no sync there: a coordinator 
 A waiver for a delivery is saved only in the suspended node's datacenter. The replay of records from an outage is deferred, which is safe only if the
 delivery has put them on a local quorum.
 
+The same delivery lets a lost disk or block be rebuilt without the suspended replica: the third one then has every write that the other two had acknowledged.
+A first version required an unchanged placement, which an empty node's readmission changes. It is not needed, because a replica that gains a range later copies all of its quorum writes.
+
 Until all members run 0.4.0, one continuous witness still suffices, because 0.3.0 leaves neither a position file nor a waiver. Inherited observations, new
 neighbors and provisional spans are gone at every feature level.
 

@@ -57,11 +57,11 @@ def test_quorum_with_the_returning_holder_has_the_write(scenario: Scenario) -> N
     )
     time.sleep(CURSOR_CHECKPOINT_INTERVAL_S)
     copy = copy_data_directory(victim)
-    lagging.kill_process()
+    lagging.cut_power()
     write_all_users(holder, "QUORUM", 2, "new")
     with ThreadPoolExecutor() as executor:
         with block_links(list_links_between([holder], [lagging, victim])):
-            victim.kill_process()
+            victim.cut_power()
             replace_data_directory(victim, copy)
             list(executor.map(scenario.cluster.start_node, [victim, lagging]))
             for node in (victim, lagging):

@@ -157,6 +157,7 @@ Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
     }
     context_.active_witnesses[peer] = run;
   }
+  context_.peer_deliveries[peer] = response.delivery_exclusions;
   TableSpans& peer_losses = context_.peer_losses[peer] = {};
   for (const Loss& loss : response.losses) peer_losses.add_span(loss.table_id, loss.span);
   CO_RETURN_IF_ERROR(checker_.compare_epoch(response.epoch));

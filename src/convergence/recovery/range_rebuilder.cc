@@ -93,6 +93,7 @@ Task<> RangeRebuilder::run_rebuild_loop() {
       wait_reason_.clear();
       delay = kMinRetryDelay;
       co_await context_.has_new_losses.wait();
+      context_.peer_deliveries.clear();
       continue;
     }
     if (!outcome) wait_reason_ = outcome.error().message;
@@ -113,6 +114,10 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   if (context_.state.losses.empty()) co_return 0;
   round_gain_count_ = context_.state.gain_count;
   if (!accepts_data_loss) CO_RETURN_IF_ERROR(check_tables_are_known());
+  if (!context_.barrier_exclusions && barrier_attempt_.get_pending_count() == 0 &&
+      !list_exclusions(context_.get_metadata()->get_topology()).empty()) {
+    barrier_attempt_.spawn(context_.pass_log_barrier());
+  }
   // The jobs are planned again once the losses and the purge states of the sources are known.
   context_.peer_losses.clear();
   std::set<NodeId> sources;
@@ -235,6 +240,28 @@ void RangeRebuilder::remove_redundant_sources(Job& job) const {
       cluster::check_range_can_move(topology, *range.placement, job.loss.span.last)) {
     std::erase_if(job.sources, is_suspended);
   }
+  for (const NodeId id : std::vector(job.sources)) {
+    if (!can_omit_replica(job, id)) continue;
+    std::erase(job.sources, id);
+    job.complete_sources = list_intact_sources(job);
+  }
+}
+
+// That source has the writes that this node had acknowledged with `absent`, and there are no later
+// ones. A source that has not been fenced yet counts, so that the round fences it and plans again.
+bool RangeRebuilder::can_omit_replica(const Job& job, NodeId absent) const {
+  const cluster::Topology& topology = context_.get_cluster().get_metadata()->get_topology();
+  const auto suspension = topology.suspensions.find(absent);
+  if (job.range.is_gained || suspension == topology.suspensions.end() ||
+      !context_.barrier_exclusions) {
+    return false;
+  }
+  return std::ranges::any_of(list_intact_sources(job), [&](NodeId source) {
+    const auto deliveries = context_.peer_deliveries.find(source);
+    return topology.is_active(source) &&
+           (deliveries == context_.peer_deliveries.end() ||
+            deliveries->second.contains({absent, suspension->second.epoch}));
+  });
 }
 
 // A rebuild from all replicas gets every copy that still exists. One without a dead replica, and
@@ -255,8 +282,9 @@ Result<> RangeRebuilder::select_complete_sources(Job& job) const {
                                                : std::ranges::count(intact_sources, id) != 0;
   };
   for (const NodeId id : range.is_gained ? live_replicas : range.dead_replicas) {
-    if (is_intact(id) || cluster::intersects_quorums_of(metadata->get_topology(), *range.placement,
-                                                        job.loss.span.last, id, is_intact)) {
+    if (is_intact(id) || can_omit_replica(job, id) ||
+        cluster::intersects_quorums_of(metadata->get_topology(), *range.placement,
+                                       job.loss.span.last, id, is_intact)) {
       continue;
     }
     return make_error(ErrorCode::not_ready,

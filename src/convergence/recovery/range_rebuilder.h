@@ -50,6 +50,8 @@ class RangeRebuilder {
   // Errors: not_ready: the local schema may lack a table that has lost data.
   Result<> check_tables_are_known() const;
   void remove_redundant_sources(Job& job) const;
+  // Whether `absent` is suspended, and an intact source has received all local data since then.
+  bool can_omit_replica(const Job& job, NodeId absent) const;
   // Sets Job::complete_sources. Errors: not_ready: the copy could miss an acknowledged write.
   Result<> select_complete_sources(Job& job) const;
   Task<std::vector<Job>> plan_jobs(bool accepts_data_loss);
@@ -70,6 +72,7 @@ class RangeRebuilder {
   RecoveryContext& context_;
   DiskVerifier& verifier_;
   Semaphore round_mutex_{1};
+  WaitGroup barrier_attempt_;            // Only the ranges with a suspended replica wait for it.
   uint64_t round_gain_count_ = 0;        // RecoveryState::gain_count when the round began.
   bool has_planned_all_losses_ = false;  // The last round had a job for each loss.
   // The unfinished jobs that record_permanent_losses() has recorded.

@@ -24,12 +24,22 @@ struct ObservationRequest {
 };
 
 struct FenceResponse {
+  // Stands for a record that release 0.3.0 sends.
+  struct UnusedRecord {
+    NodeId node = 0;
+    WIDECORE_FIELDS(node)
+  };
+
   cluster::Epoch epoch = 0;
   PurgeState purge_state;
   std::vector<Loss> losses;
   std::optional<DiskPosition> position;  // The witness's own.
-  // Release 0.3.0 sends and reads two further fields.
-  WIDECORE_FIELDS(epoch, purge_state, losses, position)
+  std::vector<UnusedRecord> unused_records;
+  bool unused_flag = false;
+  // The exclusions during which the witness has received all of the sender's data.
+  std::set<Exclusion> delivery_exclusions;
+  WIDECORE_FIELDS(epoch, purge_state, losses, position, unused_records, unused_flag,
+                  delivery_exclusions)
 };
 
 // To a witness. It observes the sender, durably records its boot, and voids the sender's

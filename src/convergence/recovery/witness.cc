@@ -302,6 +302,11 @@ Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
   DiskPosition position = co_await context_.capture_position();
   FenceResponse response{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
                          context_.state.losses, std::move(position)};
+  for (const auto& [exclusion, waiver] : context_.state.waivers) {
+    if (waiver.delivered_sources.contains(request.node)) {
+      response.delivery_exclusions.insert(exclusion);
+    }
+  }
   // A span that is not verified yet may turn out to be old.
   if (context_.unverified.has_whole_tables()) response.losses.emplace_back();
   for (const auto& [table_id, spans] : context_.unverified.get_spans()) {

@@ -82,6 +82,11 @@ Task<std::vector<storage::StoreStatistics>> list_store_statistics(Node& node) {
   co_return co_await run_on_all_cores([&] { return node.get_services().store->get_statistics(); });
 }
 
+Task<bool> is_any_core_behind(Node& node) {
+  const auto is_behind = [&]() -> uint8_t { return node.get_services().coordinator->is_behind(); };
+  co_return std::ranges::max(co_await run_on_all_cores(is_behind)) != 0;
+}
+
 Task<std::optional<std::string>> find_storage_problem(Node& node) {
   const std::vector<storage::StoreStatistics> stores = co_await list_store_statistics(node);
   if (std::ranges::any_of(stores, &storage::StoreStatistics::has_log_error)) {
@@ -109,6 +114,8 @@ Task<NodeHealth> assess_local_health(Node& node) {
     health.problems.push_back(std::move(*reason));
   } else if (node.get_services().recovery->get_status().is_recovering()) {
     health.problems.emplace_back("is copying the ranges that it gains");
+  } else if (co_await is_any_core_behind(node)) {
+    health.problems.emplace_back("is behind, and leaves its reads to other replicas");
   }
   health.is_complete_replica = health.problems.empty();
   const Result<DiskSpace> space = co_await get_disk_space(node.get_configuration().data_directory);

@@ -705,7 +705,9 @@ class OldDiskBacklogTest : public RecoveryTest, public testing::WithParamInterfa
     simulation_.run_for(10s);
     if (GetParam()) {
       machines_[1]->cut_power();
-      restart_node(1);
+      // With a new core count, the start ends only once node 2 has restored the metadata quorum.
+      start_node(1);
+      simulation_.run_for(10s);
     }
     restart_node(2);
     simulation_.run_for(10s);

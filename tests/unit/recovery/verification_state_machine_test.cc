@@ -19,7 +19,7 @@ constexpr Exclusion kPeerSuspension{.node = 1, .epoch = 6};
 constexpr uint16_t kLevelOfRelease030 = 4;
 
 // Node 0 is the local one. Each node is a replica of the only table.
-cluster::ClusterMetadata make_metadata(uint32_t node_count,
+cluster::ClusterMetadata make_metadata(NodeId node_count,
                                        uint16_t feature_level = kLatestFeatureLevel) {
   Schema schema =
       apply_schema_change(Schema(), CreateKeyspace{"ks", {.replication_factor = node_count}})

@@ -26,6 +26,29 @@ TEST_F(StopHazardTest, DeadJoiningNodeCountsAsAMissingReplica) {
   EXPECT_THAT(list_stop_hazards(0), testing::Contains("QUORUM requests in keyspace ks"));
 }
 
+TEST_F(StopHazardTest, ReplicaThatIsBehindCountsAsMissing) {
+  configuration_.max_replay_rate = {512_KiB};
+  start_cluster({1, 1, 1});
+  simulation_.isolate_machine(*machines_[1]);
+  simulation_.run_for(30s);
+  // A backlog of more than 2048 records counts as large.
+  for (int version = 1; version <= 8; ++version) write_all_keys(version);
+  simulation_.heal_network();
+  const NodeId id = get_node_id(1);
+  const auto is_up = [&](size_t index) { return first_cores_[index]->cluster->is_node_up(id); };
+  ASSERT_TRUE(simulation_.run_until([&] { return is_up(0) && is_up(2); }, 1min));
+  for (int step = 0; read_metric(1, "widecore_catch_up_is_behind") == 0; ++step) {
+    ASSERT_LT(step, 3000);
+    simulation_.run_for(10ms);
+  }
+  EXPECT_THAT(list_stop_hazards(0), testing::Contains("QUORUM requests in keyspace ks"));
+  const auto assess_health = [&] { return server::assess_health(*nodes_[0]); };
+  EXPECT_THAT(simulation_.run_task(*machines_[0], assess_health).problems,
+              testing::ElementsAre(testing::StartsWith("10.0.0.2 is behind")));
+  simulation_.run_for(3min);
+  EXPECT_THAT(list_stop_hazards(0), testing::IsEmpty());
+}
+
 TEST_F(StopHazardTest, NodeThatCopiesGainedRangesIsReady) {
   start_cluster({1, 1, 1, 1});
   write_all_keys(1);

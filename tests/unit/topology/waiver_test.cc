@@ -154,6 +154,39 @@ TEST_F(WaiverTest, StartOnAnOlderDiskAcknowledgesNoWriteThatTheWaiverHides) {
   EXPECT_FALSE(is_acknowledged);
 }
 
+TEST_F(WaiverTest, EmptyDiskIsRebuiltBesideASuspendedReplica) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  write_all_keys(2, kRebooted);
+  machines_[kRebooted]->cut_power();
+  machines_[kRebooted]->get_disk().wipe_contents();
+  start_node(kRebooted);
+  expect_service(2);
+  expect_stored_keys(kRebooted, 2);
+}
+
+TEST_F(WaiverTest, CorruptBlockIsRebuiltBesideASuspendedReplica) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  compact_node(kRebooted);
+  corrupt_first_blocks(kRebooted);
+  scrub_node(kRebooted);
+  simulation_.run_for(1s);
+  expect_service(1);
+  EXPECT_GT(read_metric(kRebooted, "widecore_recovery_rebuilt_spans_total"), 0);
+  expect_stored_keys(kRebooted, 1);
+}
+
+TEST_F(WaiverTest, EmptyDiskWaitsForASuspendedReplicaThatMayHaveTheOnlyCopy) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  start_node(kAbsent);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kAbsent));
+  simulation_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(write_and_roll_back(copy_disk()));
+  machines_[kRebooted]->cut_power();
+  machines_[kRebooted]->get_disk().wipe_contents();
+  start_node(kRebooted);
+  expect_wait_for_absent_node();
+}
+
 TEST_F(WaiverTest, WaitingNodeCoordinatesQuorumWrites) {
   machines_[kAbsent]->cut_power();
   reboot_from_copy(copy_disk());

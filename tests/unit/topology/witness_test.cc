@@ -254,7 +254,8 @@ TEST_F(WitnessTest, WitnessWhoseLogStallsBeforeItsReplayCountsInNoQuorum) {
   simulation_.run_for(2s);
   DiskOptions& disk = machines_[kHolder]->get_disk().get_options();
   disk.min_latency = disk.max_latency = 1h;
-  ASSERT_OK(write_partition(kHolder, 0, make_partition(0, 2), ConsistencyLevel::one));
+  // The write blocks the log. Whether an unverified peer acknowledges it does not matter.
+  std::ignore = write_partition(kHolder, 0, make_partition(0, 2), ConsistencyLevel::one);
   simulation_.heal_network();
   simulation_.run_for(30s);
   EXPECT_FALSE(has_recovered(kRestarted));
@@ -634,7 +635,7 @@ TEST_F(NewWitnessTest, PositionFileCoversRangesThatWereAddedDuringTheOutage) {
   replication_.replication_factor = 1;
   start_cluster({1, 1, 1});
   kill_node(kRestarted);
-  restart_node(kThird);
+  restart_process(kThird);
   ASSERT_OK(change_schema(CreateKeyspace{"other", {.replication_factor = 3}}));
   create_table("other");
   machines_[kHolder]->cut_power();
