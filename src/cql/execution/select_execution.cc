@@ -381,7 +381,7 @@ Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
   if (!is_cut_by_residual_rows(plan_.layout, command.slice, result, command.now)) [[likely]] {
     const bool is_insufficient = needs_view(command, result);
     if (is_insufficient && !should_end_page_with(result)) [[unlikely]] {
-      co_return co_await read_through_view(command, /*is_widened=*/false);
+      co_return co_await read_through_view(command, result, /*is_widened=*/false);
     }
     CO_RETURN_IF_ERROR(page_->consume_result(result));
     CO_RETURN_IF_ERROR(co_await resume_result(result));
@@ -405,7 +405,7 @@ Task<Result<>> SelectExecution::consume_result(const ReadResult& result) {
   }
   const bool is_widened = longest != &result;
   if (is_widened ? needs_view(widened, latest) : can_open_view()) {
-    co_return co_await read_through_view(is_widened ? widened : command, is_widened);
+    co_return co_await read_through_view(is_widened ? widened : command, *longest, is_widened);
   }
   CO_RETURN_IF_ERROR(page_->consume_result(*longest, is_widened));
   co_return co_await resume_result(*longest);
@@ -428,7 +428,9 @@ bool SelectExecution::should_end_page_with(const ReadResult& result) const {
          count_rows(plan_.layout, command.slice, result, command.now).live_count != 0;
 }
 
-Task<Result<>> SelectExecution::read_through_view(ReadCommand first_command, bool is_widened) {
+Task<Result<>> SelectExecution::read_through_view(ReadCommand first_command,
+                                                  const ReadResult& earlier_result,
+                                                  bool is_widened) {
   if (views_ == nullptr) views_ = std::make_unique<Views>();
   // The step of a scan cuts small partitions too, which must not displace cached ones.
   first_command.bypass_cache |= is_scan();
@@ -448,6 +450,7 @@ Task<Result<>> SelectExecution::read_through_view(ReadCommand first_command, boo
     co_return co_await continue_partition(byte_limit);
   };
   options.view = &views_->current;
+  options.view->expected_result = &earlier_result;
   Result<> status = co_await read_rows();
   options.view = nullptr;
   services_.coordinator.close_view(first_command.key.token, views_->current);

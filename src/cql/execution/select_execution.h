@@ -87,7 +87,8 @@ class SelectExecution final : private replication::BatchedRead {
   // Whether the reads have been so slow that a short page is safer than repeating `result`.
   bool should_end_page_with(const ReadResult& result) const;
   // Consumes all that the page needs of the current partition, starting with `first_command`.
-  Task<Result<>> read_through_view(ReadCommand first_command, bool is_widened);
+  Task<Result<>> read_through_view(ReadCommand first_command, const ReadResult& earlier_result,
+                                   bool is_widened);
   // Consumes the rows of `result` that the page has suspended, and yields between them.
   Task<Result<>> resume_result(const ReadResult& result);
   // `byte_limit` is that of the next read. The first read of a page has none, because it covers the

@@ -5,6 +5,7 @@
 
 #include "base/serialization.h"
 #include "model/placement.h"
+#include "model/read_command.h"
 
 namespace widecore::replication {
 
@@ -26,6 +27,9 @@ struct ReadView {
   uint32_t loss_count = 0;
   // They caused a loss, so a later opening uses them only if it must.
   std::set<NodeId> avoided_nodes;
+  // An earlier result of the command that opens the view, or null. A replica with an equal result
+  // then sends no data. It is not forwarded.
+  const ReadResult* expected_result = nullptr;
   WIDECORE_FIELDS(snapshot_ids, placement_version, is_lost, loss_count, avoided_nodes)
 };
 

@@ -17,7 +17,12 @@ PartitionRound::PartitionRound(ReadRoundFactory& rounds, LocalReplica& local_rep
 
 void PartitionRound::add_cached_answer() {
   round_.add_known_answer(0);
-  if (!round_.is_complete()) request_.expected_digest = compute_digest(local_result_);
+  if (!round_.is_complete()) set_expected_result(local_result_);
+}
+
+void PartitionRound::set_expected_result(ReadResult& result) {
+  expected_result_ = &result;
+  request_.expected_digest = compute_digest(result);
 }
 
 void PartitionRound::use_snapshots(SnapshotIds& ids, bool are_new, MonotonicTime deadline) {
@@ -52,8 +57,10 @@ Result<> PartitionRound::decode_answers() {
     const ByteBuffer* answer = round_.find_answer(index);
     if (answer == nullptr) continue;
     const PlannedReplica& target = plan_.replicas[index];
-    if (target.replica->is_local() || (answer->empty() && request_.expected_digest)) {
+    if (target.replica->is_local()) {
       results_[index] = &local_result_;
+    } else if (answer->empty() && request_.expected_digest) {
+      results_[index] = expected_result_;
     } else if (rule_ != nullptr && answer->view() == kNothingPendingResponse) {
       checkers_.push_back(target.node);
     } else if (!answer->empty() || request_.mode != ReadMode::tracked_data) {

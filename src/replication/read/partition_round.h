@@ -19,6 +19,8 @@ class PartitionRound final : private ReadRound::Request {
   // Counts `local_result` as the answer of this core, which must be the first in the plan. The
   // others then receive its digest, and send no equal result.
   void add_cached_answer();
+  // Remote replicas omit a result that equals `result`, which must outlive the round.
+  void set_expected_result(ReadResult& result);
   // Asks the replicas that have synced `view` only to check it.
   void request_checks(const TrackedReadRule& rule, TrackedReadRule::View view) {
     rule_ = &rule;
@@ -51,6 +53,7 @@ class PartitionRound final : private ReadRound::Request {
   const ReplicaPlan& plan_;
   ReadRequest request_;
   ReadResult& local_result_;
+  ReadResult* expected_result_ = &local_result_;  // Of `request_.expected_digest`.
   const TrackedReadRule* rule_ = nullptr;
   TrackedReadRule::View view_;
   SnapshotIds* snapshot_ids_ = nullptr;

@@ -1,5 +1,6 @@
 #include "replication/read/view_reader.h"
 
+#include "replication/read/reconciliation.h"
 #include "replication/read/replica_subsets.h"
 #include "replication/read/view_round.h"
 
@@ -60,6 +61,8 @@ Task<Result<ReadResult>> ViewReader::open_view(PartitionRead& read) {
   view.placement_version = read.replica_map.get_version();
   opened_views_.increment();
   const ReadRepairer::ReadStart start = repairer_.start_read(key);
+  std::optional<ReadResult> expected_result;
+  if (view.expected_result != nullptr) expected_result = copy_result(*view.expected_result);
   // A check covers the whole partition, so a confirmed view has only the local snapshot.
   for (bool is_tracked = plan.is_tracked;; is_tracked = false) {
     const TrackedReadRule::View checked_state = rule_.open_view(key);
@@ -70,7 +73,11 @@ Task<Result<ReadResult>> ViewReader::open_view(PartitionRead& read) {
     PartitionRound round(rounds_, local_replica_, plan, settings,
                          {.command = read.command, .coordinator = plan.replicas[0].node},
                          read.local_result);
-    if (is_tracked) round.request_checks(rule_, checked_state);
+    if (is_tracked) {
+      round.request_checks(rule_, checked_state);
+    } else if (expected_result) {
+      round.set_expected_result(*expected_result);
+    }
     SnapshotIds opened;
     round.use_snapshots(opened, /*are_new=*/true, read.options.deadline);
     const bool is_complete = co_await round.run_round();

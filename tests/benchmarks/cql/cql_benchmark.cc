@@ -39,8 +39,7 @@ Bytes encode_insert(const StatementPlan& plan, Bytes feature, ValueArena& arena)
   EvaluationContext context{arena, kNowMicroseconds};
   BoundValues bound_values;
   ListSegmentGenerator list_segments(kNowMicroseconds);
-  BoundModification modification(std::get<ModificationPlan>(plan.body), context, list_segments,
-                                 /*marks_list_assignments=*/true);
+  BoundModification modification(std::get<ModificationPlan>(plan.body), context, list_segments);
   WIDECORE_ASSERT(bound_values.bind_values(plan.markers, values, {}, context));
   WIDECORE_ASSERT(modification.bind_values(kNowMicroseconds));
   return modification.encode_partition(1_MiB).value();
