@@ -191,14 +191,15 @@ def test_node_refuses_state_files_of_an_unknown_version(tmp_path: Path) -> None:
             assert magic, path
             changed = replace_checksummed_bytes(original, magic.end(), bytes([100]))
             path.write_bytes(changed)
+            # The position file would count each replaced file as a rollback.
+            node.clear_runtime_directory()
             result = run_widecore(
                 "server", "--config", node.directory / "widecore.yaml", check=False
             )
             assert f"{path}: format version 100" in result.stderr
             assert path.read_bytes() == changed
             path.write_bytes(original)
-        # The position file counts each replaced file as a rollback.
-        node.clear_runtime_directory()
+            node.clear_runtime_directory()
         cluster.start_node(node)
         session = cluster.open_session()
         session.set_keyspace("ks")
