@@ -15,6 +15,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Classic reads and internode connections](design/classic-reads.md)
 - [Client connections and admission](design/client-connections.md)
 - [Clock steps and paused nodes](design/clock-steps.md)
+- [The cluster id and the machine fingerprint](design/cluster-identity.md)
 - [Cost per node in a large cluster](design/cluster-size.md)
 - [Commit log](design/commit-log.md)
 - [Compaction by read role](design/compaction-by-read-role.md)
@@ -39,6 +40,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Migration over CQL](design/migration.md)
 - [Missing evidence counts as a loss](design/missing-evidence.md)
 - [One flat partition format](design/partition-format.md)
+- [The position file](design/position-file.md)
 - [Purging tombstones without resurrection](design/purge-horizon.md)
 - [A purge time that only elapsed time raises](design/purge-time.md)
 - [Query execution](design/query-execution.md)

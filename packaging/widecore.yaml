@@ -1,5 +1,5 @@
-# The settings of this widecore node. /usr/share/doc/widecore/docs/configuration.md lists all of
-# them, and `widecore server --config FILE --print-config` checks a file.
+# The settings of this widecore node. /usr/share/doc/widecore/docs/manual/configuration.md lists
+# all of them, and `widecore server --config FILE --print-config` checks a file.
 
 data_directory: /var/lib/widecore
 

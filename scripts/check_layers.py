@@ -1,4 +1,4 @@
-"""Checks that the includes in src follow the module order of docs/architecture.md."""
+"""Checks that the includes in src follow the module order of docs/internals/architecture.md."""
 
 import re
 import sys
@@ -71,13 +71,13 @@ def find_order_violation(source: Path, header: Path) -> str | None:
 
 
 def find_violations() -> Iterator[str]:
-    architecture = (ROOT / "docs/architecture.md").read_text()
+    architecture = (ROOT / "docs/internals/architecture.md").read_text()
     modules = re.findall(r"^\| `(\w+)` \|", architecture, re.MULTILINE)
     for path in sorted([*ROOT.glob("src/**/*.h"), *ROOT.glob("src/**/*.cc")]):
         name = path.relative_to(ROOT)
         module = name.parts[1]
         if module not in modules:
-            yield f"{name}: module {module} is not in docs/architecture.md"
+            yield f"{name}: module {module} is not in docs/internals/architecture.md"
             continue
         last_index = modules.index(LAST_ALLOWED_MODULE.get(module, module))
         allowed_modules = {module, *modules[: last_index + 1]}

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs the scale check of docs/scale.md with all nodes on this machine. It takes four minutes.
+# Runs the scale check of docs/internals/scale.md with all nodes on this machine.
+# It takes four minutes.
 # usage: scripts/scale_check.sh SIZE DIRECTORY    (11 to 250 nodes, and a new directory)
 source "$(dirname "$0")/common.sh"
 

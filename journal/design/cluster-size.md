@@ -1,7 +1,7 @@
 # Cost per node in a large cluster
 
 **Problem.** Nothing that a node does should grow with the cluster. Reading the code found six things that
-did, and the runs of [docs/scale.md](../../docs/scale.md) found two more.
+did, and the runs of [docs/internals/scale.md](../../docs/internals/scale.md) found two more.
 
 | What | Before | Now |
 |---|---|---|
@@ -106,7 +106,7 @@ Replica groups resolved that conflict: see [token allocation](token-allocation.m
 
 ## Forty nodes against six, with replica groups
 
-The set-up was that of [docs/scale.md](../../docs/scale.md#forty-nodes-against-six), but a server of six had 3 client connections. Each figure is one run of 7 s.
+The set-up was that of [docs/internals/scale.md](../../docs/internals/scale.md#forty-nodes-against-six), but a server of six had 3 client connections. Each figure is one run of 7 s.
 
 | Operations/s per core | 6 nodes: reads over 20 ms | 40 nodes | 40 nodes, `replica_groupings: 0` |
 |---|---|---|---|
@@ -158,7 +158,7 @@ but a warm key is cached and cheap, so the load moves less, and no run showed a 
 
 ## The scale check with replica groups
 
-[docs/scale.md](../../docs/scale.md#up-to-1000-nodes) has the result. Forming the groups anew at each join was feared to be slow on real machines, but joins are admitted
+[docs/internals/scale.md](../../docs/internals/scale.md#up-to-1000-nodes) has the result. Forming the groups anew at each join was feared to be slow on real machines, but joins are admitted
 in batches: 1,000 nodes formed in 17 epochs. Idle frames were 97 a second, against 42 without groups and 39 for 100 local processes. The idle window began
 about 260 s after the first table was created. Of four nodes sampled later, two were advancing their purge horizons and used 1.2% of a core, and two were not and used 0.5%.
 Purge rounds are therefore the probable cause. One node had 790 connections; its role was not recorded, and the metadata leader is the guess.
@@ -207,4 +207,4 @@ Wrong guess: that a run of 7 s, which had passed at this rate, predicts a long o
 
 It was neither: both versions collapse on a quiet host. Once the shared disk saturated, reads left their preferred replicas for cold ones
 ([replica scores](replica-score.md)), and the deep queue lowered the device's throughput ([read depth](disk-scheduler.md#the-depth-of-foreground-reads)).
-On `bd97e8c` the disk still saturates at 24,000, but the cluster recovers: see [docs/performance.md](../../docs/performance.md#rates).
+On `bd97e8c` the disk still saturates at 24,000, but the cluster recovers: see [docs/internals/performance.md](../../docs/internals/performance.md#rates).

@@ -74,7 +74,7 @@ in widecore:
 
 The guess that most differences would be ours was wrong. Cassandra 5.0.6 failed 0.7% of the
 statements with an internal error, mostly grouped or paged reads over range tombstones, and gave the
-wrong answers that `docs/cql.md` lists. Those were not copied.
+wrong answers that `docs/manual/cql.md` lists. Those were not copied.
 
 One of those was first blamed on tuple-typed clustering columns. It recurred without one, and a
 six-row table showed the cause: an `IN` that repeats a value, before bounds of unequal length.

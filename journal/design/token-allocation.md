@@ -41,7 +41,7 @@ one replica and 17% at three. Six further joins bring it back within 10%.
 repair of five nodes on a slow network took over 120 s with 150 ranges instead of 60. Such a range now joins the one before
 it if the replicas are the same, and only the core that owns its token compares it.
 
-**How many groupings.** One run each on 42 noisy virtual machines, with the set-up of [scale](../../docs/scale.md). One node froze
+**How many groupings.** One run each on 42 noisy virtual machines, with the set-up of [scale](../../docs/internals/scale.md). One node froze
 after 11 s at 3,000 operations/s per core, and started with an empty disk 12 s later. No answer was wrong.
 
 | Groupings | 1 | 2 | 3 |

@@ -38,7 +38,7 @@ read mattered there was wrong: both protocols make the same exchange, and the ke
 
 ## Planted violations
 
-Each of the first five rules in `docs/replication.md` was removed in turn. Each violation fails a directed
+Each of the first five rules in `docs/internals/replication.md` was removed in turn. Each violation fails a directed
 simulated-cluster test in `tracked_read_test.cc`. The whole-cluster simulation catches rules 1, 2 and 5
 only with the biased schedules that `simulation.md` describes. The first directed test of
 rule 2 passed with the bug, because catch-up delivered the write first; it now postpones the replay.

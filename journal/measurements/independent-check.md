@@ -9,7 +9,7 @@ reading the changed code. The newest comes first, and its tools are in `tests/au
 ## The eighth check
 
 Since `60c2c90` the read path was rewritten, and origin ids, host ids, the cache's slab allocator, the replica score, SSTable compression and
-placeholders for oversized rows were added. The promises are those of `docs/guarantees.md` and `docs/addresses.md`. Reading those changes found no
+placeholders for oversized rows were added. The promises are those of `docs/manual/guarantees.md` and `docs/manual/addresses.md`. Reading those changes found no
 wrong answer and no lost write, and neither did these runs. All used the `dev` build, at load averages of 30 to 100 on 32 CPUs.
 
 | Commit | Audit clusters | Operations | Violations |
@@ -59,8 +59,8 @@ Every change to an existing test from `60c2c90` to `bd97e8c` was read. Only find
 ## The seventh check
 
 It had two rounds. The first aimed new workloads at the promises that the sixth check had left out, on `8929cd8`. The second followed
-the last fixes, on `60c2c90`. The promises are those of `docs/guarantees.md`, and these of `docs/cql.md`, `docs/drivers.md` and
-`docs/operations.md`:
+the last fixes, on `60c2c90`. The promises are those of `docs/manual/guarantees.md`, and these of `docs/manual/cql.md`, `docs/manual/drivers.md` and
+`docs/manual/operations.md`:
 
 - A page has a row, or is the last.
 - No sequence of schema changes gives a running client a wrong value.
@@ -121,7 +121,7 @@ Every change to an existing test from `8929cd8` to `60c2c90` was read, and all w
 ## The sixth check
 
 Purging by delivery cursors, SSTable version 2, compaction by read role, replica groups, sync pacing, the disk scheduler and the new
-admission had not run in a cluster of two versions. The promises are those of `docs/guarantees.md`. The new schedule
+admission had not run in a cluster of two versions. The promises are those of `docs/manual/guarantees.md`. The new schedule
 `upgrade-topology` adds repair, a join and a decommission between old and new nodes. All runs used the `dev` build, on a machine
 whose CPUs and disk other work kept saturated.
 
@@ -225,7 +225,7 @@ The `backlogs` faults were written for the three missed bugs, so those rows show
 Not checked on real processes: that syncs are issued, I/O errors, security, clients in two datacenters at once,
 `EACH_QUORUM`, and a restore into another cluster.
 
-By reading: a scan, a second page and a read of over 256 KiB take several rounds, and `docs/cql.md` still called a batch
+By reading: a scan, a second page and a read of over 256 KiB take several rounds, and `docs/manual/cql.md` still called a batch
 isolated. The documents were narrowed, and the server is unchanged.
 
 ### Runs
@@ -297,7 +297,7 @@ Its last commit, `8a44c9e`, was later reverted because it failed fault tests.
 
 ### Promises
 
-From the requirements, the README and `docs/`. Speed targets are in `docs/performance.md` and `docs/failure-scenarios.md`.
+From the requirements, the README and `docs/`. Speed targets are in `docs/internals/performance.md` and `docs/internals/failure-scenarios.md`.
 
 | Promise | Checked by | Result at `8a44c9e` |
 |---|---|---|
@@ -326,7 +326,7 @@ Three to five nodes with two cores of 128M, three replicas, and 500 to 700 MB of
 without a driver, from 128 workers per node whose requests start together. It sends about 20,000
 operations per second, 38% of them writes; about 11% are for one hot key. Almost half of the reads choose a
 recently written key, with log-uniform age, so that they meet a backlog of any length.
-`docs/guarantees.md` lists the local faults.
+`docs/manual/guarantees.md` lists the local faults.
 
 On five machines: power loss of one node, and of all while one was cut off; a join during a power loss; a
 pause; a 2:3 partition that ended with an emptied disk and a further power loss; a new core count; a full
@@ -434,7 +434,7 @@ scenarios. Two pause scenarios did not expose that bug, so pauses alone are a we
 
 ### Findings
 
-No wrong answer was found. `docs/guarantees.md` lacked two exceptions that other pages state, and now has them.
+No wrong answer was found. `docs/manual/guarantees.md` lacked two exceptions that other pages state, and now has them.
 
 1. **`Overloaded` has two meanings.** A shed write is applied nowhere, but one that met a full commit log
    queue may be applied, and only the message tells them apart. The checker first assumed the former for

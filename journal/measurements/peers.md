@@ -3,7 +3,7 @@
 ## Problem
 
 A ratio against a peer needs all systems on the same cores, with the same client and the same
-durability. `docs/comparison.md` has the result and the settings of the second series, below. The first
+durability. `docs/internals/comparison.md` has the result and the settings of the second series, below. The first
 series, at the end, had only ScyllaDB and cached data, on a busy machine.
 
 ## Results of the second series
@@ -14,7 +14,7 @@ widecore was at commit `6524d8a`.
 
 Each point is one run of the standard mix; it is hollow if it missed 2 ms for reads or 10 ms for writes.
 The three systems took turns on the same six cores, driven by one `widecore bench`. No answer was wrong.
-Runs lasted 3 to 12 s, not the 120 s of the [method](../../docs/benchmark.md), on a virtual machine whose identical
+Runs lasted 3 to 12 s, not the 120 s of the [method](../../docs/internals/benchmark.md), on a virtual machine whose identical
 runs differ by up to a factor of two.
 
 ### Saturation
@@ -51,7 +51,7 @@ widecore's third `bid-lookup` run missed the write budget, with a p99 of 12 ms. 
 
 ### With another load generator
 
-[latte](../../docs/benchmark.md#other-tools) 0.29 sends the same mix through the Rust driver, to any replica, and checks
+[latte](../../docs/internals/benchmark.md#other-tools) 0.29 sends the same mix through the Rust driver, to any replica, and checks
 no answer. It had no errors.
 
 | Workload | System | Operations/s per core | Read p99, ms |

@@ -1,7 +1,7 @@
 # Rates of 0.1.0
 
 The runs and profiles of 0.1.0 and the commits before it, on a 32-core AMD EPYC virtual machine with one virtio disk:
-3 nodes x 2 cores, three copies, `QUORUM`, 8 client threads. [docs/performance.md](../../docs/performance.md) has the current figures.
+3 nodes x 2 cores, three copies, `QUORUM`, 8 client threads. [docs/internals/performance.md](../../docs/internals/performance.md) has the current figures.
 
 ## Rates
 
@@ -71,7 +71,7 @@ Batching buys that capacity with latency at medium load.
 ## Limits and measured costs
 
 CPU times are summed over replicas and include the kernel. They are from profiles near saturation, where
-sends are [batched](../../docs/runtime.md#socket-batching). The limits are estimates from the machine's costs: a send
+sends are [batched](../../docs/internals/runtime.md#socket-batching). The limits are estimates from the machine's costs: a send
 with its receive takes 12 us, and a disk read 8 us in a deep queue.
 
 | Operation | Sends | Bytes | Disk operations | CPU limit | CPU measured |
@@ -97,7 +97,7 @@ What stops each workload:
 ## Other schemas
 
 Server CPU per operation at saturation, in us, with all data cached. One run of 5 s each, on a busy machine;
-[benchmark.md](../../docs/benchmark.md#variants) has the options.
+[benchmark.md](../../docs/internals/benchmark.md#variants) has the options.
 
 | Standard | Text keys | Uuid keys | Overwrites | Four value columns | 10 KB partitions | 1 MB partitions | Deletes | Half unknown users | Stock routing |
 |---|---|---|---|---|---|---|---|---|---|
@@ -107,4 +107,4 @@ Server CPU per operation at saturation, in us, with all data cached. One run of 
 
 Indexes and filters take 0.4 to 0.5% of the data, so 100 GB per core needs about 500 MB for them. With the newest
 runs resident, such a core needs a `memory_per_core` of at least 1.7 GB (calculated). Peak resident memory was 100% of the
-budget when cached, 105% under `bid-lookup` including overload, and up to 140% in overloaded [failure scenarios](../../docs/failure-scenarios.md).
+budget when cached, 105% under `bid-lookup` including overload, and up to 140% in overloaded [failure scenarios](../../docs/internals/failure-scenarios.md).

@@ -1,7 +1,7 @@
 # Rates of `2cb554c`
 
 These runs precede the [relative replica scores](../design/replica-score.md), the [adaptive read depth](../design/disk-scheduler.md#the-depth-of-foreground-reads) and
-[merge pacing](../design/merge-pacing.md). [docs/performance.md](../../docs/performance.md) has the machine, the shapes and the current figures. Rates are operations/s per core.
+[merge pacing](../design/merge-pacing.md). [docs/internals/performance.md](../../docs/internals/performance.md) has the machine, the shapes and the current figures. Rates are operations/s per core.
 
 ## `bid-lookup`
 

@@ -201,14 +201,14 @@ Two shorter runs used the same data, before and after that one. Neither refused 
 
 `frozen-node-stock-driver` reads 100 times a second with the Python driver, with a timeout of 2 s.
 
-| [Settings](../../docs/overload.md#stock-drivers) | Failed reads | p99 |
+| [Settings](../../docs/manual/overload.md#stock-drivers) | Failed reads | p99 |
 |---|---|---|
 | Default | 33.5% | timeout |
 | One speculative execution after 1 ms | 0% | 4.1 ms |
 
 ## Misses of `6cdced7`
 
-[docs/failure-scenarios.md](../../docs/failure-scenarios.md#last-results) has the run, at 126,000 operations/s. Late reads in percent, for each second from the start of the event:
+[docs/internals/failure-scenarios.md](../../docs/internals/failure-scenarios.md#last-results) has the run, at 126,000 operations/s. Late reads in percent, for each second from the start of the event:
 
 | Scenario | Seconds |
 |---|---|

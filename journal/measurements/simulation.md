@@ -80,7 +80,7 @@ A later review, again not by their authors, covered all other relaxations of the
 
 | Change | Verdict |
 |---|---|
-| No disk loss follows a concurrent one that corrupted a commit log (`ac7c474`). | Accepted after undoing it: 1 of over 2,500 biased seeds failed. Damage in a reusable segment was reported 30 s later, at a restart that coincided with the rollback of another node. That is two losses at once, for which `docs/recovery.md` requires `accept-data-loss`. No answer was wrong. |
+| No disk loss follows a concurrent one that corrupted a commit log (`ac7c474`). | Accepted after undoing it: 1 of over 2,500 biased seeds failed. Damage in a reusable segment was reported 30 s later, at a restart that coincided with the rollback of another node. That is two losses at once, for which `docs/manual/recovery.md` requires `accept-data-loss`. No answer was wrong. |
 | With fast purging, client requests that wait over a second at a paused node are dropped. | Accepted. Three of 180,000 seeds had executed a write 3 to 21 s late, after a newer deletion had become purgeable, because a paused replica does not stall the next round. These seeds set `gc_grace_seconds` to 0; the default allows 10 days. A server cannot tell a write that the network delayed from a backfill. Other seeds deliver such requests. |
 | `suspension` waits for a rebuild before it replaces a node. | Accepted: otherwise two copies of a range are lost, which no promise covers. `disk_wipe` with `topology_change` still overlaps rebuilds with joins and decommissions. |
 | The final scan of batches had a timeout of 2 s (`9b13791`). | Undone: the scan now uses a connection without a silence limit. |

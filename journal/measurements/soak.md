@@ -3,7 +3,7 @@
 ## Problem
 
 No test ran for more than minutes, so a slow leak, or garbage that compaction never removes, would go unnoticed.
-`docs/testing.md` describes the scenario.
+`docs/internals/testing.md` describes the scenario.
 
 ## Design
 

@@ -1,11 +1,13 @@
-# An example of three nodes, which has NOT been run on Kubernetes. See docs/operations.md#containers.
+# An example of three nodes, which has NOT been run on Kubernetes.
+# See docs/manual/operations.md#containers.
 #
 # It needs an image with the Debian package, seccomp.json as widecore.json in the seccomp directory
 # of each kubelet, and:
 #   kubectl create secret generic widecore --from-file=password --from-file=secret
 # It has no TLS, so `widecore admin` needs --password-file and --allow-plaintext-password.
 #
-# A pod gets a new IP address at each start, and is known by its host id: see docs/addresses.md.
+# A pod gets a new IP address at each start, and is known by its host id:
+# see docs/manual/addresses.md.
 # At its first start it exits, and is restarted, until the names of all seeds resolve or a seed
 # has a cluster.
 apiVersion: apps/v1

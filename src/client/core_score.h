@@ -11,7 +11,7 @@ namespace widecore::client {
 enum class RequestClass : uint8_t { partition_read, other };
 
 // What a session knows about one server core, from all its connections to it. See
-// journal/replica-score.md.
+// journal/design/replica-score.md.
 class CoreScore {
  public:
   LatencyTracker& get_latency(RequestClass request_class) {

@@ -44,7 +44,7 @@ struct RequestOptions {
   // Microseconds since the Unix epoch. The default is the session's strictly increasing clock.
   std::optional<int64_t> timestamp;
   // Allows hedging, and a retry after a lost connection. Prepared queries are always idempotent.
-  // A write is not if it calls now() or uuid(), or changes part of a list: see docs/cql.md.
+  // A write is not if it calls now() or uuid(), or changes part of a list: see docs/manual/cql.md.
   bool is_idempotent = false;
 };
 

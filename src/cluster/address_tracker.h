@@ -10,7 +10,7 @@ namespace widecore::cluster {
 
 // Claims the local addresses for the local node, spreads the claims of all nodes, and ends the
 // process if another one has claimed its identity. It runs on core 0.
-// See journal/address-changes.md.
+// See journal/design/address-changes.md.
 class AddressTracker {
  public:
   AddressTracker(const ClusterOptions& options, NodeId local_node_id, rpc::RpcService& rpc,

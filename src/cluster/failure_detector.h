@@ -11,7 +11,7 @@ namespace widecore::cluster {
 // SWIM-style failure detection and gossip, on core 0. A node probes and forwards news to a fixed
 // number of neighbors, so its traffic and its connections do not grow with the cluster. Gossip also
 // carries the metadata epoch, which is how nodes outside the Raft group follow the log.
-// See journal/failure-detection.md.
+// See journal/design/failure-detection.md.
 class FailureDetector {
  public:
   FailureDetector(const FailureDetectorOptions& options, NodeId local_node_id, Transport& transport,

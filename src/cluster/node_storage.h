@@ -48,8 +48,8 @@ struct StoredNodeState {
   std::optional<NodeId> local_node_id{};
 };
 
-// The files of the cluster module, specified in docs/cluster.md. Each save replaces one file
-// atomically and durably; saves of one file must not overlap.
+// The files of the cluster module, specified in docs/internals/cluster.md. Each save replaces one
+// file atomically and durably; saves of one file must not overlap.
 class NodeStorage {
  public:
   explicit NodeStorage(std::string directory) : directory_(std::move(directory)) {}

@@ -16,7 +16,7 @@ struct AllocationOptions {
 
 // Chooses tokens for each of `nodes` that has none. Each datacenter is balanced by itself. It gets
 // replica groups, unless it has ungrouped tokens or groups that predate its racks. The result
-// depends only on the arguments. See journal/token-allocation.md.
+// depends only on the arguments. See journal/design/token-allocation.md.
 void allocate_tokens(std::span<RingNode> nodes, const AllocationOptions& options);
 
 }  // namespace widecore::cluster

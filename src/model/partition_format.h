@@ -5,7 +5,7 @@
 #include "model/cell.h"
 #include "model/position.h"
 
-// Readers of the encoded partition, which docs/partition-format.md specifies.
+// Readers of the encoded partition, which docs/internals/partition-format.md specifies.
 //
 //   partition = header (partition tombstone, static cells), entries
 //   entries   = rows and range markers, in ascending order of position

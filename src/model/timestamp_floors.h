@@ -7,7 +7,7 @@
 #include "model/cell.h"
 
 // A client cannot write a value with a timestamp at or below its table's floor, and no tombstone
-// above the floor is purged. So no late write revives a deleted row. See docs/purging.md.
+// above the floor is purged. So no late write revives a deleted row. See docs/manual/purging.md.
 namespace widecore {
 
 struct Schema;

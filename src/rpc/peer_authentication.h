@@ -5,7 +5,7 @@
 #include "runtime/socket.h"
 
 // The exchange after the preamble in which both sides prove that they belong to the cluster. It is
-// empty if get_security_mode() is `none`. docs/internode-protocol.md specifies it.
+// empty if get_security_mode() is `none`. docs/internals/internode-protocol.md specifies it.
 namespace widecore::rpc {
 
 // The mode of outbound connections.

@@ -6,7 +6,7 @@
 #include "rpc/endpoint.h"
 #include "rpc/verb.h"
 
-// The internode byte format, which docs/internode-protocol.md specifies.
+// The internode byte format, which docs/internals/internode-protocol.md specifies.
 namespace widecore::rpc {
 
 inline constexpr uint16_t kProtocolVersion = 7;

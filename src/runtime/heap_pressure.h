@@ -8,7 +8,7 @@
 // Compares the measured heap of the process with the memory budgets of its cores. The limits of
 // queues and caches rest on estimates and add up to more than the budget, so this closes the gap.
 // Without a budget, as in a simulation or a sanitizer build, the heap is never under pressure.
-// See journal/memory-limit.md.
+// See journal/design/memory-limit.md.
 namespace widecore {
 
 // Call before the cores start. 0: the heap has no budget.

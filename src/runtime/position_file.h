@@ -10,7 +10,7 @@
 
 // The position file records how far the data directory of this process has been written. It is
 // mapped from tmpfs, so it survives the process, but not a reboot, and no disk image contains it.
-// The next process compares it with the disk; see docs/runtime.md.
+// The next process compares it with the disk; see docs/internals/runtime.md.
 //
 // Updates are plain stores. Until open_position_file() has succeeded they do nothing, and the
 // verdict is `absent`.

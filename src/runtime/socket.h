@@ -23,7 +23,7 @@ class UnattachedSocket;
 // A send or a receive costs the kernel more than several requests cost this process, so a busy core
 // trades latency for larger batches. These are the least times between two of them on one socket
 // when its core is fully loaded. They shrink with the load, to nothing on a lightly loaded core.
-// See journal/socket-batching.md.
+// See journal/design/socket-batching.md.
 struct BatchingIntervals {
   Duration send{};
   Duration receive{};

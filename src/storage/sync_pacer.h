@@ -10,7 +10,7 @@ namespace widecore::storage {
 // Decides when the commit log syncs. Each sync costs CPU time and a padded disk block, so while
 // records arrive steadily they are collected until the next multiple of an interval on the wall
 // clock. Replicas thus make a write visible at the same moment. Clients that wait for each
-// acknowledgement would only be slowed, and get immediate syncs. See journal/commit-log.md.
+// acknowledgement would only be slowed, and get immediate syncs. See journal/design/commit-log.md.
 class SyncPacer {
  public:
   // No record is deferred for more than `max_interval`. `block_bytes` is the unit of padding.

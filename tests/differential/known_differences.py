@@ -1,4 +1,4 @@
-"""The differences from Cassandra that are intended. docs/cql.md lists them."""
+"""The differences from Cassandra that are intended. docs/manual/cql.md lists them."""
 
 import re
 from collections import Counter

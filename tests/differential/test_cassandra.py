@@ -1,4 +1,4 @@
-"""Compares three widecore nodes with Apache Cassandra. docs/cql.md describes how to run it."""
+"""Compares three widecore nodes with Apache Cassandra. To run it, see docs/manual/cql.md."""
 
 import os
 from collections.abc import Iterator

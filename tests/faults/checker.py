@@ -1,4 +1,4 @@
-"""Checks a history against the promises in docs/guarantees.md, knowing nothing of the server.
+"""Checks a history against docs/manual/guarantees.md, knowing nothing of the server.
 
 Each (user, feature) is a last-write-wins register. Its *floor* at some time is the least timestamp
 that a quorum read may then return: quorum writes raise it when they are acknowledged, and quorum

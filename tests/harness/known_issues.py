@@ -1,4 +1,4 @@
-"""Tests of the open bugs that the README lists under "Known issues"."""
+"""Tests of the open bugs that docs/known-issues.md lists."""
 
 import pytest
 

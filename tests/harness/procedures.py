@@ -1,4 +1,4 @@
-"""Runs the procedures of docs/operations.md on a node of a local cluster."""
+"""Runs the procedures of docs/manual/operations.md on a node of a local cluster."""
 
 import os
 import subprocess
@@ -22,7 +22,9 @@ systemctl() {
 
 def run_procedure(heading: str, node: Node, **variables: str) -> str:
     """Runs the first shell block below `heading`, and returns its output."""
-    section = (REPOSITORY_ROOT / "docs/operations.md").read_text().split(f"### {heading}\n")[1]
+    section = (
+        (REPOSITORY_ROOT / "docs/manual/operations.md").read_text().split(f"### {heading}\n")[1]
+    )
     script = section.split("```sh\n")[1].split("```")[0]
     environment = {
         **os.environ,

@@ -48,7 +48,9 @@ def test_documented_client_example_runs_with_the_installed_library(
         "CREATE TABLE user_features (user_id bigint, feature text, PRIMARY KEY (user_id, feature))"
     )
     session.execute("INSERT INTO user_features (user_id, feature) VALUES (42, 'clicks')")
-    source = (REPOSITORY_ROOT / "docs/client.md").read_text().split("```cpp")[1].split("```")[0]
+    source = (
+        (REPOSITORY_ROOT / "docs/manual/client.md").read_text().split("```cpp")[1].split("```")[0]
+    )
     source = source.replace("127.0.0.1", shared_cluster.nodes[0].address)
     assert shared_cluster.nodes[0].address in source
     (tmp_path / "main.cc").write_text(

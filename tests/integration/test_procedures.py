@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, whose shell commands run here as they are written."""
+"""The procedures of docs/manual/operations.md, whose shell commands run here as written."""
 
 import re
 import shutil

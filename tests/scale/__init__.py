@@ -1,1 +1,1 @@
-"""The scale check of a cluster with one node on each machine. See docs/scale.md."""
+"""The scale check of a cluster with one node on each machine. See docs/internals/scale.md."""

@@ -6,7 +6,7 @@
 namespace widecore::simulation {
 namespace {
 
-// The target of docs/failure-scenarios.md.
+// The target of docs/internals/failure-scenarios.md.
 constexpr double kMaxLateShare = 0.01;
 // The healthy cluster meets the target with this.
 constexpr double kDeviceOperationsPerSecond = 4500;

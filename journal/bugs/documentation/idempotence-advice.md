@@ -2,7 +2,7 @@
 
 **Found by** an independent model that tested clients.
 
-**Symptom.** With the driver settings of `docs/overload.md`, one `DELETE items[0]` deleted two elements in up to half of the lists, and an insert with `now()` in its key stored two rows.
+**Symptom.** With the driver settings of `docs/manual/overload.md`, one `DELETE items[0]` deleted two elements in up to half of the lists, and an insert with `now()` in its key stored two rows.
 
 **Cause.** The page called every write with a client timestamp idempotent, except an append, and told Java users to mark all statements so. The driver then sent a slow write twice.
 

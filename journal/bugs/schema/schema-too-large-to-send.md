@@ -11,7 +11,7 @@ Only the unexpanded change was limited. Each column copies its type, the type hi
 
 ## Fix
 
-The proposer estimates the growth before it expands anything, and refuses it above the limits in [schema.md](../../../docs/schema.md#limits). Applying a logged change is
+The proposer estimates the growth before it expands anything, and refuses it above the limits in [schema.md](../../../docs/manual/schema.md#limits). Applying a logged change is
 unchanged, so nodes of different versions agree. Digests in the history would have changed its format.
 
 ## Cost

@@ -7,7 +7,8 @@
 #include "rpc/verb.h"
 #include "storage/lsm/manifest.h"
 
-// The messages of file streaming, from a receiving core to a source core. See docs/topology.md.
+// The messages of file streaming, from a receiving core to a source core. See
+// docs/manual/topology.md.
 namespace widecore::convergence {
 
 // What both sides report: a copy comes before repair, and after the replay to a serving replica.

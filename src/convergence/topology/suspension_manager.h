@@ -9,8 +9,8 @@ namespace widecore::convergence {
 bool is_local_node_suspended(const cluster::ClusterMetadata& metadata);
 
 // Suspends failed nodes while no transition is running, so that their neighbors can restart without
-// them, and ends every suspension of the local node. See docs/cluster.md. One instance per node,
-// used on core 0 only.
+// them, and ends every suspension of the local node. See docs/internals/cluster.md. One instance
+// per node, used on core 0 only.
 class SuspensionManager {
  public:
   // `read_timeout` bounds the duration of the reads that this node coordinates.

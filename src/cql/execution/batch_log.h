@@ -36,7 +36,7 @@ struct TableMutation {
 // Makes a batch over several partitions atomic. The batch is first stored as one row of a hidden
 // table of its keyspace, and the row is deleted once all mutations are applied. The replicas of a
 // row that remains apply its mutations again, and no purge horizon passes it meanwhile.
-// journal/logged-batches.md explains the design.
+// journal/design/logged-batches.md explains the design.
 // Ownership: one core, until the process ends.
 class BatchLog {
  public:

@@ -5,7 +5,7 @@
 
 // Equal values have equal key components, so a component loses the scale of a decimal: 1.50 decodes
 // as 1.5. The *exact key* is the wire form as it was written. A cell keeps it if it differs from
-// the decoded component; docs/partition-format.md says where.
+// the decoded component; docs/internals/partition-format.md says where.
 namespace widecore::cql {
 
 // Whether keys of `type` may need an exact key. Any user type may gain a decimal field later.

@@ -6,7 +6,7 @@ namespace widecore::replication {
 namespace {
 
 // A report waits for another frame to its receiver. It thus still precedes this core's next check,
-// and only the reads of other coordinators notice the delay. See journal/cluster-size.md.
+// and only the reads of other coordinators notice the delay. See journal/design/cluster-size.md.
 constexpr Duration kMaxReportDeferral = 8ms;
 
 // Even, and greater than the reserved ids.

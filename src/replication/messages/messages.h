@@ -10,7 +10,8 @@
 #include "rpc/verb.h"
 #include "runtime/clock.h"
 
-// The requests that a coordinator sends to replicas. docs/internode-protocol.md lists the payloads.
+// The requests that a coordinator sends to replicas. docs/internals/internode-protocol.md lists the
+// payloads.
 namespace widecore::replication {
 
 inline constexpr rpc::Verb kWriteVerb{64, rpc::Lane::foreground, SchedulingClass::write};

@@ -11,7 +11,7 @@ namespace widecore::replication {
 // cache together, so that their CPU cache misses overlap. The cached tracked reads with the same
 // replicas then share one check, until a send to their checker is due, and are completed together
 // after its answer. Any other read is left to SingleReader. One instance per core. See
-// journal/read-batching.md.
+// journal/design/read-batching.md.
 class ReadBatcher {
  public:
   ReadBatcher(LocalReplica& local_replica, const TrackedReadRule& rule, HotKeyMonitor& hot_keys,

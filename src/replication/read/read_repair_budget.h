@@ -9,7 +9,8 @@ namespace widecore::replication {
 
 // Meters the read repairs of one core. Each writes a whole partition to all replicas, so the reads
 // of a stale replica could otherwise saturate the disks that its catch-up needs. While the budget
-// is exhausted, a read repairs only if too few replicas store its result. See journal/catch-up.md.
+// is exhausted, a read repairs only if too few replicas store its result. See
+// journal/design/catch-up.md.
 class ReadRepairBudget {
  public:
   bool is_exhausted(MonotonicTime now) const { return refill_time_ > now + kMaxBurstDuration; }

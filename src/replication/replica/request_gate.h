@@ -9,7 +9,8 @@ namespace widecore::replication {
 
 // Refuses the requests that were planned with outdated metadata. A change of a table is
 // acknowledged only when every quorum includes a replica that has applied it, so no request that
-// starts later can use the old definition. See journal/metadata-fence.md. One instance per core.
+// starts later can use the old definition. See journal/design/metadata-fence.md. One instance per
+// core.
 class RequestGate {
  public:
   RequestGate(cluster::ClusterService& cluster, ReplicaDirectory& directory);

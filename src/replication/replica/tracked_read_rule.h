@@ -8,7 +8,7 @@ namespace widecore::replication {
 
 // Decides when the storage of one replica stands for a quorum. Every form of a tracked read, on the
 // coordinator and on the other replicas, asks this class. The numbers are those of the rules in
-// docs/replication.md. One instance per core.
+// docs/internals/replication.md. One instance per core.
 class TrackedReadRule {
  public:
   // The state of a partition on the data replica, from before its read and before the checks.

@@ -8,7 +8,7 @@ namespace widecore::replication {
 
 // Decides which reads this core leaves to other replicas, because it lacks writes or because its
 // disk is much slower than those of its peers. It asks the peers for their disk latencies only
-// while its own is high. One instance per core. See journal/replica-score.md.
+// while its own is high. One instance per core. See journal/design/replica-score.md.
 class LocalScore {
  public:
   // A disk read that takes less is not worth moving.

@@ -9,7 +9,7 @@ namespace widecore::replication {
 
 // A coordinator logs a write before any replica can refuse it, and catch-up then spreads it. Every
 // write therefore needs a lease: a recent confirmation of its table definition by a quorum of its
-// replicas. See journal/metadata-fence.md. One instance per core.
+// replicas. See journal/design/metadata-fence.md. One instance per core.
 class SchemaLeases {
  public:
   // Registers the handler of the peers' requests.

@@ -25,7 +25,7 @@ struct DiskGrant {
 
 // The background budget of a device, in the cost units of DiskScheduler. It follows the latency of
 // foreground requests, and is divided among the cores and classes that wait for it.
-// Ownership: core 0. See journal/disk-scheduler.md.
+// Ownership: core 0. See journal/design/disk-scheduler.md.
 class DeviceBudget {
  public:
   static constexpr Duration kReportPeriod = 20ms;

@@ -15,7 +15,7 @@ namespace widecore {
 // One core's part of the scheduler of the data device. Foreground requests never wait for
 // background ones. Each background class has an allowance: the cost that it may have in flight, on
 // average. Its rate is that divided by the device's latency, so nothing has to be calibrated.
-// See journal/disk-scheduler.md.
+// See journal/design/disk-scheduler.md.
 class DiskScheduler {
  public:
   // Background requests are cut into units of this size, which have a cost of 1.

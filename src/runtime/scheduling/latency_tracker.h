@@ -9,7 +9,7 @@ namespace widecore {
 
 // The recent latency of one disk or server core. Reads leave their preferred replica only if its
 // estimate_latency() exceeds the estimate_cold_latency() of another one. Both grow alike when all
-// are slow, so that moves nothing. See journal/replica-score.md.
+// are slow, so that moves nothing. See journal/design/replica-score.md.
 class LatencyTracker {
  public:
   // A replica that does not prefer a key has not cached it, and reads about two runs for it. The

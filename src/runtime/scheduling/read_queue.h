@@ -6,7 +6,7 @@ namespace widecore {
 
 // Limits one core's foreground reads in flight to what the device serves without a long queue. The
 // excess waits here, where it delays no log sync and occupies no tag of the block layer.
-// See journal/disk-scheduler.md.
+// See journal/design/disk-scheduler.md.
 class ReadQueue {
  public:
   // `max_added_latency` is the least queueing delay in the device that lowers the depth.

@@ -7,7 +7,7 @@ namespace widecore {
 
 // Passes disk requests to the ring. Notifying the device, and the interrupt that follows, cost the
 // core more than a request does, so a busy core holds requests until `interval` after its previous
-// batch. The interval shrinks with the load. See journal/cache-miss.md.
+// batch. The interval shrinks with the load. See journal/design/cache-miss.md.
 class DiskBatcher {
  public:
   // Awaitable: executes the request and returns its result, or a negative errno.

@@ -35,7 +35,8 @@ SystemResult<FileDescriptor> open_directory(const std::string& path) {
 }
 
 // On ext4 with a journal, a write updates the file's timestamps in a transaction, and waits for a
-// running commit to do so, although io_uring asks it not to block. See journal/disk-scheduler.md.
+// running commit to do so, although io_uring asks it not to block. See
+// journal/design/disk-scheduler.md.
 bool has_ext4_journal(dev_t device) {
   std::error_code error;
   const std::filesystem::path device_path = std::filesystem::read_symlink(

@@ -11,7 +11,7 @@
 #include "server/backup/snapshot_origin.h"
 #include "storage/lsm/manifest.h"
 
-// The files of a snapshot, which docs/backup.md specifies. They are restored by partition,
+// The files of a snapshot, which docs/manual/backup.md specifies. They are restored by partition,
 // so they fit any ring and any core count.
 namespace widecore::server {
 

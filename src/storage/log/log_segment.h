@@ -8,7 +8,7 @@
 #include "storage/log/log_sector.h"
 #include "storage/log_record.h"
 
-// The files of the commit log, which docs/storage.md specifies.
+// The files of the commit log, which docs/internals/storage.md specifies.
 namespace widecore::storage {
 
 inline constexpr size_t kLogBatchHeaderSize = 32;

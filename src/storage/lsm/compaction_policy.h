@@ -6,7 +6,8 @@
 #include "storage/lsm/lsm_options.h"
 #include "storage/lsm/table_part.h"
 
-// The decisions of compaction, as functions without I/O. docs/sstable-format.md describes them.
+// The decisions of compaction, as functions without I/O. docs/internals/sstable-format.md describes
+// them.
 namespace widecore::storage {
 
 struct CompactionBacklog {

@@ -16,7 +16,7 @@ enum class CompactionStrategy : uint8_t {
   // with few lookups are merged less often.
   rolling,
   // Merges only runs of similar size. It writes less, but a lookup reads several runs, which is why
-  // it is not the default. Choose it for data that is rarely read: journal/compaction.md.
+  // it is not the default. Choose it for data that is rarely read: journal/design/compaction.md.
   tiered,
 };
 

@@ -8,7 +8,7 @@ namespace widecore::storage {
 
 // Finds the urgency at which merges keep up with the flushes. The rate of such merges then follows
 // the flush rate, and neither the device's speed nor the data that has accumulated, as after a bulk
-// load. See journal/merge-pacing.md.
+// load. See journal/design/merge-pacing.md.
 class MergePacer {
  public:
   // Call once for each flush, which requires merging `required_bytes`. `step_bytes` is the size of

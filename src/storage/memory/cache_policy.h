@@ -11,7 +11,7 @@
 namespace widecore::storage {
 
 // Decides which entries a cache keeps: W-TinyLFU with a size-aware score and an adaptive window.
-// journal/cache-policy.md compares it with the alternatives.
+// journal/design/cache-policy.md compares it with the alternatives.
 //
 // A new entry joins the *window*, which keeps recent entries. It leaves the window for the *main
 // queue* if its reads per byte exceed those of the worst entry that a sweep of that queue has

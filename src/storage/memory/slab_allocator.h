@@ -22,7 +22,7 @@ struct Allocation {
 // Allocates objects that their owner can move. A general allocator cannot reuse a page for another
 // size while one object is left in it, so a cache whose entries change in size keeps the peak
 // memory of every size class. This one has its user evacuate such pages. See
-// journal/memory-limit.md. Ownership: one core. It must outlive its allocations.
+// journal/design/memory-limit.md. Ownership: one core. It must outlive its allocations.
 class SlabAllocator {
  public:
   static constexpr size_t kAlignment = 8;

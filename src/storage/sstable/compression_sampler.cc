@@ -8,7 +8,8 @@ namespace widecore::storage {
 namespace {
 
 // The repeated positions and timestamps of incompressible values save up to a quarter, which does
-// not pay for the CPU time: journal/sstable-compression.md. A table that names a codec wants less.
+// not pay for the CPU time: journal/design/sstable-compression.md. A table that names a codec wants
+// less.
 constexpr double kMinAutomaticSaving = 1.0 / 3;
 constexpr double kMinRequestedSaving = 1.0 / 8;
 

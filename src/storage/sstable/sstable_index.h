@@ -12,7 +12,7 @@
 #include "storage/sstable/purge_statistics.h"
 #include "storage/sstable/token_span.h"
 
-// The metadata of an SSTable, which stays in memory. docs/sstable-format.md specifies it.
+// The metadata of an SSTable, which stays in memory. docs/internals/sstable-format.md specifies it.
 namespace widecore::storage {
 
 using BlockIndex = uint32_t;

@@ -1,4 +1,4 @@
-// Checks the operations of one key against docs/guarantees.md, knowing nothing of the server.
+// Checks the operations of one key against docs/manual/guarantees.md, knowing nothing of the server.
 //
 // Each row is a last-write-wins register. Completed operations set lower bounds on the timestamp
 // that later reads may observe. A read observes an absent row as the oldest deletion or expired

@@ -9,7 +9,7 @@
 #include "runtime/clock.h"
 
 // The record of what clients sent and received, and the promises that it must satisfy. It is
-// written from docs/guarantees.md and CQL semantics, and uses no code of the server.
+// written from docs/manual/guarantees.md and CQL semantics, and uses no code of the server.
 namespace widecore::simulation {
 
 // Every partition has the same small key space, so a deletion is a tombstone for each cell in it.
