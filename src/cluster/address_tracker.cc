@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "cluster/replica_sets.h"
 #include "cluster/seed_resolution.h"
+#include "runtime/position_file.h"
 #include "runtime/process.h"
 #include "runtime/unix_time.h"
 
@@ -15,7 +16,9 @@ constexpr Duration kSeedConnectionPeriod = 100ms;
 
 }  // namespace
 
-void AddressTracker::start() {
+void AddressTracker::start(std::optional<uint64_t> claim_version) {
+  claim_version_ = claim_version;
+  is_vote_fenced_ = claim_version.has_value();
   handle_publication();
   transport_.register_call_handler<AddressRequest>(
       std::bind_front(&AddressTracker::answer_request, this));
@@ -24,7 +27,8 @@ void AddressTracker::start() {
 }
 
 bool AddressTracker::owns_identity() const {
-  return get_local_node().address == transport_.get_local_address() &&
+  return get_local_node().address_version == claim_version_ &&
+         get_local_node().address == transport_.get_local_address() &&
          get_local_node().client_address == options_.client_address;
 }
 
@@ -36,7 +40,7 @@ Task<Result<>> AddressTracker::claim_identity() {
         !progress_.is_predecessor_stopped()) {
       progress_.report_takeover_wait(fmt::format(
           "the address of this node was {}; waiting for another member or seed; if no other member "
-          "has its data and the earlier process has stopped, run accept-data-loss on this node",
+          "has its data and the earlier process has stopped, run confirm-disks on this node",
           format_socket_address(get_local_node().address)));
       co_await sleep_for(kRetryDelay);
     } else {
@@ -48,33 +52,29 @@ Task<Result<>> AddressTracker::claim_identity() {
 }
 
 Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
-                                                 const std::set<NodeId>& lost_nodes) {
+                                                 BannedNodeSource list_banned_nodes) {
+  is_vote_fenced_ = false;
+  invalidate_position_file();
   // Nodes that have moved find each other only by their claims. The early claim of an empty node
   // would stop a predecessor that has completed writes with other superseded nodes.
   if (has_data) CO_RETURN_IF_ERROR(co_await claim_identity());
+  std::set<NodeId> banned_nodes;
   while (!progress_.is_predecessor_stopped()) {
     const bool has_claimed = owns_identity();
     CO_ASSIGN_OR_RETURN(ProbeResult probe, co_await probe_for_other_process());
-    if (is_fence_provisional()) provisional_fence_nodes_ = probe.confirming_nodes;
-    std::set<NodeId> missing_nodes = co_await list_missing_nodes(has_data, probe.confirming_nodes);
-    if (has_data && !missing_nodes.empty() && !lost_nodes.empty()) {
-      std::set<NodeId> excluded_nodes = lost_nodes;
-      excluded_nodes.insert(probe.confirming_nodes.begin(), probe.confirming_nodes.end());
-      missing_nodes = co_await list_missing_nodes(has_data, excluded_nodes);
-      if (missing_nodes.empty() && has_claimed && owns_identity()) {
-        provisional_fence_nodes_ = std::move(probe.confirming_nodes);
-        co_return Result<>();
-      }
-    }
+    // An empty node does not share the vote of its predecessor.
+    std::set<NodeId> missing_nodes;
+    if (has_data) missing_nodes = list_missing_voters(probe.confirming_nodes);
+    is_vote_fenced_ = has_claimed && owns_identity() && (is_vote_fenced_ || missing_nodes.empty());
+    missing_nodes.merge(co_await list_missing_replicas(probe.confirming_nodes, banned_nodes));
     if (!missing_nodes.empty()) {
       progress_.report_takeover_wait(fmt::format(
           "waiting for {}, with which an earlier process of host id {} could form a quorum; if "
-          "that process has stopped and they will not return, {} run "
-          "accept-data-loss on this node",
+          "that process has stopped and they will not return, {}run confirm-disks",
           format_node_addresses(replica_.get_topology(), missing_nodes),
           format_uuid(get_local_node().host_id),
-          has_data ? "remove them through a node that has completed its start, if there is one, or"
-                   : "or are empty nodes in the same wait,"));
+          has_data ? "" : "or are empty nodes in the same wait, "));
+      if (is_vote_fenced_) banned_nodes = co_await list_banned_nodes();
       co_await sleep_for(kRetryDelay);
     } else if (!owns_identity()) {
       co_await publish_claim(std::move(probe.peers));
@@ -82,32 +82,39 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
       break;
     }
   }
-  provisional_fence_nodes_.reset();
-  co_return co_await claim_identity();
+  CO_RETURN_IF_ERROR(co_await claim_identity());
+  is_vote_fenced_ = true;
+  co_return Result<>();
 }
 
-bool AddressTracker::is_vote_fenced_without(std::set<NodeId> nodes) const {
+std::set<NodeId> AddressTracker::list_missing_voters(const std::set<NodeId>& fenced_nodes) const {
   const std::set<NodeId> voters = replica_.get_state().list_voter_nodes();
-  nodes.insert(provisional_fence_nodes_->begin(), provisional_fence_nodes_->end());
-  return !voters.contains(local_node_id_) ||
-         list_unfenced_quorum_peers(replica_.get_topology(), {voters}, local_node_id_, nodes)
-             .empty();
+  if (!voters.contains(local_node_id_)) return {};
+  return list_unfenced_quorum_peers(replica_.get_topology(), {voters}, local_node_id_,
+                                    fenced_nodes);
 }
 
-Task<std::set<NodeId>> AddressTracker::list_missing_nodes(bool has_data,
-                                                          const std::set<NodeId>& fenced_nodes) {
-  ReplicaSets replica_sets = co_await list_replica_sets(replica_.get_state(), local_node_id_);
-  const std::set<NodeId> voters = replica_.get_state().list_voter_nodes();
-  // An empty node does not share the vote of its predecessor.
-  if (has_data && voters.contains(local_node_id_)) replica_sets.insert(voters);
-  co_return list_unfenced_quorum_peers(replica_.get_topology(), replica_sets, local_node_id_,
-                                       fenced_nodes);
+Task<std::set<NodeId>> AddressTracker::list_missing_replicas(const std::set<NodeId>& fenced_nodes,
+                                                             const std::set<NodeId>& banned_nodes) {
+  const ReplicaSets replica_sets = co_await list_replica_sets(replica_.get_state(), local_node_id_);
+  std::set<NodeId> missing_nodes = list_unfenced_quorum_peers(replica_.get_topology(), replica_sets,
+                                                              local_node_id_, fenced_nodes);
+  // Any other unfenced replica could coordinate a request on the earlier process and a banned node.
+  for (const NodeId id : replica_sets | std::views::join) {
+    if (id != local_node_id_ && replica_.get_topology().nodes[id].is_participant() &&
+        !fenced_nodes.contains(id) && !banned_nodes.contains(id)) {
+      co_return missing_nodes;
+    }
+  }
+  co_return std::set<NodeId>();
 }
 
 Task<> AddressTracker::publish_claim(std::vector<rpc::Endpoint> peers) {
   // The wall time usually exceeds the claims that an old disk and these peers have missed.
   const uint64_t version = std::max<uint64_t>(get_local_node().address_version + 1,
                                               std::max<int64_t>(0, get_wall_microseconds()));
+  claim_version_ = version;
+  superseded_claim_version_ = get_local_node().address_version;
   co_await replica_.merge_address_claims(
       {{local_node_id_, version, transport_.get_local_address(), options_.client_address}});
   co_await exchange_with_peers(std::move(peers));

@@ -24,23 +24,26 @@ class AddressTracker {
         failure_detector_(failure_detector),
         progress_(progress) {}
 
-  void start();
+  // `claim_version` is that of the claim that this process continues, if there is one.
+  void start(std::optional<uint64_t> claim_version);
 
-  // Whether the topology has the addresses of this process for the local node.
+  // Whether the greatest known claim of the local node is that of this process.
   bool owns_identity() const;
+  std::optional<uint64_t> get_claim_version() const { return claim_version_; }
+  // Of the claim that the last one of this process has replaced.
+  uint64_t get_superseded_claim_version() const { return superseded_claim_version_; }
   // Makes owns_identity() true, and tells the reachable members. If it is false, this waits for
   // one other member, without a time limit.
   // Errors: invalid_configuration: another process runs as this node, or a member is too old.
   Task<Result<>> claim_identity();
   // Like claim_identity(), but waits until so many nodes have saved the claim that the earlier
-  // process of this node can complete no quorum, even if it has restarted after a drain. If
-  // this one `has_data`, it waits for none of `lost_nodes`, whose removal or succession may need
-  // its vote. The fence can then be provisional, and a call without `lost_nodes` must complete it.
-  Task<Result<>> fence_predecessor(bool has_data, const std::set<NodeId>& lost_nodes);
-  bool is_fence_provisional() const { return provisional_fence_nodes_.has_value(); }
-  // Whether the earlier process needs some of `nodes` for a majority of the voters, or can form
-  // none. The fence must be provisional.
-  bool is_vote_fenced_without(std::set<NodeId> nodes) const;
+  // process of this node can complete no quorum, even if it has restarted after a drain. This
+  // one `has_data` if it has the data directory of that process, or a copy. `list_banned_nodes`
+  // returns nodes with which that process will never exchange data.
+  using BannedNodeSource = std::function<Task<std::set<NodeId>>()>;
+  Task<Result<>> fence_predecessor(bool has_data, BannedNodeSource list_banned_nodes);
+  // False while an earlier process may be able to use the local vote in a majority.
+  bool is_vote_fenced() const { return is_vote_fenced_; }
   // Completes when the exchanges that were requested before the call have ended.
   Task<> wait_for_exchanges();
   // From now on, the process ends when owns_identity() becomes false. Its peers have then fenced
@@ -61,7 +64,9 @@ class AddressTracker {
   };
 
   Task<Result<ProbeResult>> probe_for_other_process();
-  Task<std::set<NodeId>> list_missing_nodes(bool has_data, const std::set<NodeId>& fenced_nodes);
+  std::set<NodeId> list_missing_voters(const std::set<NodeId>& fenced_nodes) const;
+  Task<std::set<NodeId>> list_missing_replicas(const std::set<NodeId>& fenced_nodes,
+                                               const std::set<NodeId>& banned_nodes);
   Task<> publish_claim(std::vector<rpc::Endpoint> peers);
   Task<Result<AddressResponse>> exchange_claims(rpc::Endpoint peer,
                                                 std::optional<NodeId> probed_node = {});
@@ -81,7 +86,9 @@ class AddressTracker {
   FailureDetector& failure_detector_;
   StartProgress& progress_;
   bool is_ownership_enforced_ = false;
-  std::optional<std::set<NodeId>> provisional_fence_nodes_;  // Those that have saved the claim.
+  bool is_vote_fenced_ = false;
+  std::optional<uint64_t> claim_version_;
+  uint64_t superseded_claim_version_ = 0;
   std::set<rpc::Endpoint> pending_peers_;
   ConditionVariable exchange_ended_;
   std::vector<SocketAddress> logged_addresses_;  // By NodeId.

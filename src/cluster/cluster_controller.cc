@@ -7,6 +7,7 @@
 #include "cluster/voter_policy.h"
 #include "model/features.h"
 #include "runtime/metrics.h"
+#include "runtime/position_file.h"
 
 namespace widecore::cluster {
 namespace {
@@ -24,39 +25,10 @@ const NodeInfo* find_stored_member(const StoredNodeState& stored, const SocketAd
   return member != topology.nodes.end() ? &*member : topology.find_node_by_address(address);
 }
 
-// The errors of apply_topology_change() and check_proposal() for a removal.
-bool is_removal_refusal(const Error& error) {
-  return error.code == ErrorCode::conflict || error.code == ErrorCode::invalid_argument ||
-         error.code == ErrorCode::invalid_configuration;
-}
-
-// A removal ends the wait only if it covers all awaited voters, and a majority can vote for it.
-// It can also need an empty node, whose admission waits for the voters. A replacement does not.
-std::string format_voter_wait_advice(RaftDriver& raft, const MetadataState& state,
-                                     const std::set<NodeId>& empty_nodes) {
-  const size_t awaited_count =
-      std::ranges::count_if(raft.get_witnesses().get_awaited_nodes(),
-                            [&](NodeId id) { return !empty_nodes.contains(id); });
-  std::set<NodeId> damaged_voters = raft.get_witnesses().get_nodes_with_lost_state();
-  if (raft.has_lost_state()) damaged_voters.insert(raft.get_local_node_id());
-  std::string advice = "if the missing voters will not return, ";
-  if (!damaged_voters.empty()) {
-    advice = fmt::format("the Raft state of {} is rolled back or lost; {}",
-                         format_node_addresses(*state.topology, damaged_voters), advice);
-  } else if (2 * awaited_count < state.voters.size() &&
-             (awaited_count == 1 || empty_nodes.empty()) &&
-             (!state.topology->transition || state.topology->is_moving_data())) {
-    if (awaited_count == 1) {
-      advice += empty_nodes.empty() ? "remove or replace them" : "replace them";
-    } else {
-      advice += "name all of them in one remove-node unless they are a quorum of a range";
-    }
-    advice += ", and if that fails, ";
-  }
-  advice += "run recover-metadata-quorum";
-  if (empty_nodes.empty()) return advice;
-  return fmt::format("{}, whose --lost-nodes must also name {}, unless admitted by then", advice,
-                     format_node_addresses(*state.topology, empty_nodes));
+// Whether the last process of `member` had another address or another copy of the data directory.
+bool has_moved(const NodeInfo& member, const NodeIdentity& identity, const SocketAddress& address) {
+  return member.address != address ||
+         member.address_version > identity.claim_version.value_or(member.address_version);
 }
 
 }  // namespace
@@ -120,23 +92,32 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   co_await publisher_->publish_metadata(*stored.metadata, held_tables);
   const bool is_incarnation_new = stored.is_incarnation_new;
   const bool is_metadata_outdated = stored.is_metadata_outdated;
-  const NodeIdentity identity = stored.identity;
+  identity_ = stored.identity;
+  identity_.cluster_id = stored.metadata->topology->cluster_id;
+  identity_.is_founding = false;
+  co_await record_move(stored.metadata->topology->nodes[local_node_id],
+                       is_new_member || is_metadata_outdated ? 0 : stored.metadata->epoch);
+  const bool is_move = identity_.has_unfenced_predecessor;
+  if (is_move) invalidate_position_file();
   member_ = std::make_unique<Member>(*this, std::move(stored), local_node_id);
   member_->replica.start([this](const Schema& schema, uint64_t saved_change_count) {
     member_->failure_detector.announce_metadata(schema, saved_change_count);
     member_->address_tracker.handle_publication();
   });
-  member_->address_tracker.start();
+  member_->address_tracker.start(is_move ? std::nullopt : identity_.claim_version);
   member_->membership_manager.start();
-  CO_RETURN_IF_ERROR(co_await take_over_identity(identity));
+  // A moved node with data takes part in the log during its fence, which may need a commit.
+  CO_RETURN_IF_ERROR(
+      co_await (identity_.has_predecessor_data ? claim_identity() : take_over_identity()));
   if (is_new_member) co_await publisher_->admit_peers();
   if (options_.assume_no_disk_rollback || start_progress_.is_disk_confirmed()) {
-    member_->raft.get_witnesses().confirm_disk();
+    member_->raft.confirm_disk();
   }
   member_->raft.start(is_incarnation_new);
+  member_->log_client.start();
+  CO_RETURN_IF_ERROR(co_await take_over_identity());
   member_->failure_detector.start(
       std::bind_front(&AddressTracker::request_exchange, &member_->address_tracker));
-  member_->log_client.start();
   register_metric_function(
       "widecore_metadata_group_complete",
       "1 if this node's Raft state is verified and the metadata log has all of its voters.",
@@ -145,11 +126,6 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   spawn(SchedulingClass::system,
         run_fingerprint_loop(member_->replica, member_->log_client, local_node_id,
                              local_node.machine_fingerprint));
-  // The node now votes for the removal of the dead nodes, but serves only after its commit.
-  if (member_->address_tracker.is_fence_provisional()) {
-    const std::set<NodeId> no_lost_nodes;
-    CO_RETURN_IF_ERROR(co_await fence_predecessor(/*has_data=*/true, no_lost_nodes));
-  }
   // A node that missed a DROP or a TRUNCATE should not serve before it has what its peers have.
   co_await member_->replica.wait_for_requested_epoch();
   while (is_metadata_outdated && !co_await member_->log_client.catch_up_with_log()) {
@@ -162,31 +138,66 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
 }
 
 // A full disk must not prevent a move.
-Task<> ClusterController::try_save_identity(NodeIdentity identity) {
-  const Result<> saved = co_await storage_.save_identity(identity);
+Task<> ClusterController::try_save_identity() {
+  const Result<> saved = co_await storage_.save_identity(identity_);
   if (!saved) log_warning("cannot save the state of the move: {}", saved.error().message);
 }
 
-Task<Result<>> ClusterController::take_over_identity(NodeIdentity identity) {
-  const NodeId id = member_->raft.get_local_node_id();
-  if (!identity.has_unfenced_predecessor) {
-    if (member_->replica.get_topology().nodes[id].address == transport_.get_local_address()) {
-      co_return co_await member_->address_tracker.claim_identity();
-    }
-    identity.has_unfenced_predecessor = identity.has_predecessor_data = true;
-    co_await try_save_identity(identity);
+Task<> ClusterController::record_move(NodeInfo member, Epoch disk_epoch) {
+  const NodeIdentity old_identity = identity_;
+  if (!identity_.has_unfenced_predecessor &&
+      has_moved(member, identity_, transport_.get_local_address())) {
+    identity_.has_unfenced_predecessor = identity_.has_predecessor_data = true;
   }
-  co_return co_await fence_predecessor(identity.has_predecessor_data,
-                                       member_->raft.get_dead_nodes());
+  if (!identity_.claim_version) identity_.claim_version = member.address_version;
+  if (identity_.has_unfenced_predecessor && !identity_.predecessor_epoch) {
+    identity_.predecessor_epoch = disk_epoch;
+  }
+  if (identity_ != old_identity) co_await try_save_identity();
 }
 
-Task<Result<>> ClusterController::fence_predecessor(bool has_data,
-                                                    const std::set<NodeId>& lost_nodes) {
-  CO_RETURN_IF_ERROR(co_await member_->address_tracker.fence_predecessor(has_data, lost_nodes));
-  if (!member_->address_tracker.is_fence_provisional()) {
-    co_await try_save_identity({member_->replica.get_topology().cluster_id});
+Task<Result<>> ClusterController::claim_identity() {
+  AddressTracker& tracker = member_->address_tracker;
+  CO_RETURN_IF_ERROR(co_await tracker.claim_identity());
+  if (identity_.claim_version == tracker.get_claim_version()) co_return Result<>();
+  // This disk tells nothing of a process that ran with another one.
+  if (identity_.predecessor_epoch &&
+      identity_.claim_version != tracker.get_superseded_claim_version()) {
+    identity_.predecessor_epoch = 0;
   }
+  identity_.claim_version = tracker.get_claim_version();
+  co_await try_save_identity();
   co_return Result<>();
+}
+
+Task<Result<>> ClusterController::take_over_identity() {
+  if (!identity_.has_unfenced_predecessor) co_return co_await claim_identity();
+  AddressTracker& tracker = member_->address_tracker;
+  CO_RETURN_IF_ERROR(co_await tracker.fence_predecessor(
+      identity_.has_predecessor_data, [this] { return list_nodes_banned_by_predecessor(); }));
+  identity_.has_unfenced_predecessor = identity_.has_predecessor_data = false;
+  identity_.predecessor_epoch.reset();
+  identity_.claim_version = tracker.get_claim_version();
+  co_await try_save_identity();
+  co_return Result<>();
+}
+
+// The earlier process learns of the end of such a suspension only after the claim, and then exits.
+Task<std::set<NodeId>> ClusterController::list_nodes_banned_by_predecessor() {
+  // A further claim has superseded a process of which this disk tells nothing.
+  if (member_->address_tracker.get_claim_version() != identity_.claim_version) {
+    co_return std::set<NodeId>();
+  }
+  const auto list_nodes = [this] {
+    std::set<NodeId> nodes;
+    for (const auto& [id, suspension] : member_->replica.get_topology().suspensions) {
+      if (suspension.epoch != 0 && suspension.epoch <= identity_.predecessor_epoch)
+        nodes.insert(id);
+    }
+    return nodes;
+  };
+  if (list_nodes().empty() || !co_await pass_log_barrier()) co_return std::set<NodeId>();
+  co_return list_nodes();
 }
 
 // The peers may know a later address of this node than its disk does.
@@ -196,7 +207,9 @@ Task<Result<>> ClusterController::announce_start() {
     const uint64_t address_digest = member_->replica.get_address_claims().get_digest();
     co_await member_->failure_detector.announce_liveness(Liveness::up);
     co_await tracker.wait_for_exchanges();
-    CO_RETURN_IF_ERROR(co_await take_over_identity({member_->replica.get_topology().cluster_id}));
+    co_await record_move(member_->replica.get_topology().nodes[member_->raft.get_local_node_id()],
+                         /*disk_epoch=*/0);
+    CO_RETURN_IF_ERROR(co_await take_over_identity());
     if (address_digest == member_->replica.get_address_claims().get_digest()) break;
   }
   tracker.enforce_ownership();
@@ -230,60 +243,16 @@ Task<Result<>> ClusterController::change_schema(const SchemaChange& change,
   co_return co_await member_->log_client.change_schema(change, check, origin);
 }
 
-Task<std::vector<Result<std::monostate>>> ClusterController::call_remaining_voters(
-    const RemoveNodes& removal, LostNodesRequest request) {
-  std::vector<Task<Result<std::monostate>>> calls;
-  for (const NodeId voter : member_->replica.get_state().list_voter_nodes()) {
-    if (std::ranges::count(removal.nodes, voter) != 0) continue;
-    calls.push_back(transport_.call(member_->replica.get_topology().nodes[voter].get_endpoint(),
-                                    request, RaftDriver::kRequestTimeout));
-  }
-  co_return co_await when_all(std::move(calls));
-}
-
-// Any of the voters that answer may be elected, so each checks the removal against its whole log.
-Task<Result<>> ClusterController::check_removal(const RemoveNodes& removal) {
-  size_t answer_count = 0;
-  for (const auto& answer : co_await call_remaining_voters(removal, {.checked_removal = removal})) {
-    if (!answer && is_removal_refusal(answer.error())) co_return std::unexpected(answer.error());
-    // An older version has no handler, and answers not_ready.
-    answer_count += answer || answer.error().code == ErrorCode::not_ready;
-  }
-  const size_t voter_count = member_->replica.get_state().voters.size();
-  if (answer_count > voter_count / 2) co_return Result<>();
-  co_return make_error(ErrorCode::unavailable, "only {} of the {} voters answer", answer_count,
-                       voter_count);
-}
-
-// Voters that have restarted or moved may be waiting for the nodes to remove. A removal that will
-// be refused must not end that wait, because those nodes stay members.
 Task<Result<>> ClusterController::change_topology(const TopologyChange& change) {
-  const auto* removal = std::get_if<RemoveNodes>(&change);
-  if (removal == nullptr) co_return co_await member_->log_client.change_topology(change);
-  const Result<> check = co_await check_removal(*removal);
-  const Uuid request_id = generate_uuid(get_random());
-  if (check) {
-    const LostNodesRequest request{removal->nodes, *removal,
-                                   encode_command(ChangeCommand<TopologyChange>{
-                                       request_id, member_->replica.get_epoch(), change})};
-    co_await call_remaining_voters(*removal, request);
-  }
-  // A voter's log may be outdated, so a leader decides even after a failed check.
   const Result<> outcome = co_await member_->log_client.change_topology(change);
-  const ChangeOutcome* first_entry = member_->replica.get_state().find_outcome(request_id);
-  if (first_entry != nullptr && first_entry->get_result()) {
-    co_return co_await member_->replica.wait_until_published(
-        first_entry->epoch, get_monotonic_time() + RaftDriver::kRequestTimeout);
+  if (outcome || outcome.error().code != ErrorCode::unavailable ||
+      !std::holds_alternative<RemoveNodes>(change)) {
+    co_return outcome;
   }
-  if (outcome || outcome.error().code != ErrorCode::unavailable) co_return outcome;
-  if (check) {
-    co_return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}",
-                         outcome.error().message);
-  }
-  co_return make_error(
-      check.error().code,
-      "{}, and {}; if the nodes will not return, run recover-metadata-quorum first",
-      check.error().message, outcome.error().message);
+  co_return make_error(ErrorCode::unavailable,
+                       "{}; if the other voters have restarted, run confirm-disks first, and if "
+                       "most voters will not return, run recover-metadata-quorum",
+                       outcome.error().message);
 }
 
 Task<Result<>> ClusterController::recover_metadata_quorum(std::set<NodeId> lost_nodes) {
@@ -300,6 +269,9 @@ Task<Result<>> ClusterController::recover_metadata_quorum(std::set<NodeId> lost_
 
 Task<Result<>> ClusterController::pass_log_barrier() {
   const NodeId id = member_->raft.get_local_node_id();
+  if (!member_->address_tracker.owns_identity()) {
+    co_return make_error(ErrorCode::unavailable, "another process has claimed this node's host id");
+  }
   const AddressClaim claim = member_->replica.get_topology().nodes[id].get_address_claim();
   if (claim.version > logged_claim_version_ &&
       is_feature_enabled(*member_->replica.get_state().schema, Feature::strict_verification)) {
@@ -312,20 +284,19 @@ Task<Result<>> ClusterController::pass_log_barrier() {
 bool ClusterController::confirm_disk() {
   const bool was_waiting = start_progress_.confirm_disk();
   if (!member_) return was_waiting;
-  member_->raft.get_witnesses().confirm_disk();
-  return was_waiting || !member_->raft.get_witnesses().get_awaited_nodes().empty();
+  const bool has_awaited_voter = !member_->raft.list_awaited_voters().empty();
+  member_->raft.confirm_disk();
+  return was_waiting || has_awaited_voter;
 }
 
 std::vector<std::string> ClusterController::list_problems() const {
   std::vector<std::string> problems = member_->fork_detector.list_problems();
-  if (const std::set<NodeId>& voters = member_->raft.get_witnesses().get_awaited_nodes();
-      !voters.empty()) {
+  if (const std::set<NodeId> voters = member_->raft.list_awaited_voters(); !voters.empty()) {
     problems.push_back(fmt::format(
         "does not vote on schema and membership changes until it hears from {}, which may know a "
-        "later state of its disk; {}",
-        format_node_addresses(member_->replica.get_topology(), voters),
-        format_voter_wait_advice(member_->raft, member_->replica.get_state(),
-                                 member_->membership_manager.list_empty_nodes())));
+        "later state of its disk; if their disks will not return and no disk was restored from a "
+        "copy, run confirm-disks; if one was, run recover-metadata-quorum",
+        format_node_addresses(member_->replica.get_topology(), voters)));
   }
   if (member_->raft.is_registration_overdue()) {
     problems.emplace_back(

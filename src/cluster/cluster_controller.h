@@ -29,7 +29,6 @@ class ClusterController {
   Task<Result<>> change_schema(const SchemaChange& change, const SchemaPrecondition& precondition,
                                StatementOrigin origin);
   Task<Result<>> change_topology(const TopologyChange& change);
-  Task<Result<>> check_removal(const RemoveNodes& removal);
   Task<Result<>> recover_metadata_quorum(std::set<NodeId> lost_nodes);
   Task<Result<>> pass_log_barrier();
   bool confirm_disk();
@@ -65,14 +64,16 @@ class ClusterController {
   Result<NodeId> find_local_node_id(const StoredNodeState& stored,
                                     const NodeInfo& local_node) const;
   std::vector<SocketAddress> list_voter_addresses() const;
-  // See AddressTracker::fence_predecessor(). `identity` is the one that is saved.
-  Task<Result<>> take_over_identity(NodeIdentity identity);
-  // The saved identity keeps the wait unless the fence is complete.
-  Task<Result<>> fence_predecessor(bool has_data, const std::set<NodeId>& lost_nodes);
-  Task<> try_save_identity(NodeIdentity identity);
+  // Saves in `identity_` whether an earlier process of `member` needs a fence. That process had the
+  // metadata of `disk_epoch`.
+  Task<> record_move(NodeInfo member, Epoch disk_epoch);
+  Task<> try_save_identity();
+  // These call AddressTracker::claim_identity() and, if needed, fence_predecessor(), and save the
+  // result.
+  Task<Result<>> claim_identity();
+  Task<Result<>> take_over_identity();
+  Task<std::set<NodeId>> list_nodes_banned_by_predecessor();
   Task<Result<>> announce_start();
-  Task<std::vector<Result<std::monostate>>> call_remaining_voters(const RemoveNodes& removal,
-                                                                  LostNodesRequest request);
   bool has_all_voters() const;
   Task<> wait_for_voters();
 
@@ -81,6 +82,7 @@ class ClusterController {
   Transport transport_{rpc_};
   NodeStorage storage_{options_.directory};
   StartProgress start_progress_;
+  NodeIdentity identity_;             // Set once the node is a member.
   std::set<SocketAddress> contacts_;  // The nodes that connected before this one was a member.
   std::optional<ClusterFormation> formation_;
   std::optional<CorePublisher> publisher_;

@@ -271,6 +271,7 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
       .has_stored_data = options_.has_stored_data,
       .is_takeover_forced = progress_.is_takeover_forced()};
   Error error;
+  std::erase(voters, transport_.get_local_address());
   for (const SocketAddress& voter : voters) {
     request.needs_relay = has_unreachable_voter_;
     Result<MetadataState> state = co_await transport_.call({voter}, request, kJoinTimeout);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,13 +18,6 @@ struct FailureDetectorOptions {
   // A suspected node is marked down unless it refutes the suspicion within this time. The time
   // grows with the logarithm of the size from 100 nodes, and has doubled at 1,000.
   Duration suspicion_timeout = 2s;
-};
-
-// What the node knows, without its peers, of the state with which it starts.
-enum class DiskEvidence : uint8_t {
-  unknown,
-  current,      // It has everything that earlier processes of the node have acknowledged.
-  rolled_back,  // It lacks some of that.
 };
 
 struct ClusterOptions {
@@ -57,8 +49,6 @@ struct ClusterOptions {
   bool allows_fields_after_recovery = false;  // Skips check_no_lost_field_is_reused().
   // Every start ends the wait for other voters as ClusterService::confirm_disk() does.
   bool assume_no_disk_rollback = false;
-  // Called on core 0, at most once, when the saved Raft state needs no further witness.
-  std::function<void()> on_raft_state_verified;
   // The lowest seed waits this long for a member to connect before it founds a cluster. A member
   // may first have to time out a connection attempt from before the start of the seed's machine.
   Duration founding_delay = 3s;

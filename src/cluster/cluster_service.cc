@@ -144,10 +144,6 @@ std::vector<std::string> ClusterService::list_problems() const {
 
 bool ClusterService::has_failing_save() const { return owned_controller_->has_failing_save(); }
 
-Task<Result<>> ClusterService::check_removal(RemoveNodes removal) {
-  co_return co_await run_on_controller_core([&] { return controller_->check_removal(removal); });
-}
-
 Task<Result<>> ClusterService::recover_metadata_quorum(std::set<NodeId> lost_nodes) {
   co_return co_await run_on_controller_core(
       [&] { return controller_->recover_metadata_quorum(lost_nodes); });

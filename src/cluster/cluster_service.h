@@ -152,9 +152,6 @@ class ClusterService {
   std::vector<std::string> list_problems() const;
   // See NodeStorage::has_failing_save(). Core 0.
   bool has_failing_save() const;
-  // Succeeds if a majority of the voters answers, and none has a log that would refuse `removal`.
-  // It needs no leader. Errors: unavailable, and those of apply_topology_change().
-  Task<Result<>> check_removal(RemoveNodes removal);
   // Starts a new metadata group from what the reachable members have. Core 0.
   // Errors: invalid_argument: the log has a quorum. Those of replace_raft_group().
   Task<Result<>> recover_metadata_quorum(std::set<NodeId> lost_nodes);

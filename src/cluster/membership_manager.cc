@@ -121,16 +121,6 @@ void MembershipManager::start() {
   transport_.register_call_handler<JoinRequest>(
       [this](rpc::Endpoint, JoinRequest request) { return admit_node(std::move(request)); });
   spawn(SchedulingClass::system, run_voter_loop());
-  spawn(SchedulingClass::system, run_successor_loop());
-}
-
-std::set<NodeId> MembershipManager::list_empty_nodes() const {
-  std::set<NodeId> nodes;
-  for (const auto& [id, request] : successors_) {
-    const NodeInfo* member = find_predecessor(replica_.get_topology(), request);
-    if (member != nullptr) nodes.insert(member->id);
-  }
-  return nodes;
 }
 
 Result<> MembershipManager::check_admissible(const JoinRequest& request,
@@ -185,112 +175,27 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request,
   return version ? Result<>() : refuse_node(version.error().message);
 }
 
-// The requester needs the quorum, which may wait for the member that it succeeds or replaces. That
-// member may return until the admission is committed, so the admission must be the first entry.
-Task<Result<>> MembershipManager::register_successor(const JoinRequest& request) {
-  CO_ASSIGN_OR_RETURN(const MetadataState state, raft_.compute_log_end_state());
-  const NodeInfo* member = state.topology->find_node_by_incarnation(request.node.incarnation);
-  if (member == nullptr) {
-    CO_RETURN_IF_ERROR(check_admissible(request, state));
-    CO_RETURN_IF_ERROR(co_await check_takeover_by_address(request));
-    member = find_predecessor(*state.topology, request);
-  } else if (replica_.get_topology().find_node_by_incarnation(member->incarnation) != nullptr ||
-             std::ranges::count(state.voters, member->incarnation) != 0) {
-    // The requester is the member itself, without its metadata, so no admission will follow.
-    raft_.get_witnesses().mark_node_lost(member->id);
-  }
-  const NodeInfo* replaced = find_replaced_node(*state.topology, request);
-  for (const NodeInfo* dead_node : {member, replaced}) {
-    if (dead_node != nullptr) raft_.mark_node_dead(dead_node->id);
-  }
-  const NodeInfo* predecessor = member != nullptr ? member : replaced;
-  if (predecessor == nullptr || raft_.get_server().get_leader() != raft::kNoServer) {
-    co_return Result<>();
-  }
-  successors_[predecessor->id] = request;
-  successor_added_.notify_all();
-  co_return Result<>();
-}
-
-Task<> MembershipManager::run_successor_loop() {
-  while (true) {
-    while (successors_.empty()) co_await successor_added_.wait();
-    if (raft_.get_server().get_leader() != raft::kNoServer) {
-      successors_.clear();
-      raft_.set_first_admission({});
-    } else {
-      raft_.set_first_admission(co_await plan_first_admission());
-      co_await sleep_for(options_.failure_detector.probe_period);
-    }
-  }
-}
-
-// A node has no handler for the request until it is a member.
-Task<> MembershipManager::erase_stopped_successor(NodeId predecessor, SocketAddress address) {
-  const Result<uint16_t> response = co_await transport_.call(
-      {address}, FeatureLevelRequest(), options_.failure_detector.probe_timeout);
-  if (response || response.error().code != ErrorCode::not_ready) successors_.erase(predecessor);
-}
-
-Task<std::string> MembershipManager::plan_first_admission() {
-  const std::set<NodeId> voters = replica_.get_state().list_voter_nodes();
-  std::vector<rpc::Endpoint> live_voters;
-  for (const NodeId id : voters) {
-    if (failure_detector_.is_node_up(id)) {
-      live_voters.push_back(replica_.get_topology().nodes[id].get_endpoint());
-    }
-  }
-  WaitGroup probes;
-  for (const auto& [id, request] : std::map(successors_)) {
-    probes.spawn(erase_stopped_successor(id, request.node.address));
-  }
-  // A predecessor may have moved while this node was unreachable.
-  const size_t answer_count = co_await address_tracker_.exchange_with_peers(std::move(live_voters));
-  co_await probes.wait();
-  const Result<MetadataState> state = raft_.compute_log_end_state();
-  if (!state || answer_count <= voters.size() / 2) co_return std::string();
-  std::vector<JoinRequest> requests;
-  for (const auto& [id, request] : std::map(successors_)) {
-    const NodeInfo* member = find_predecessor(*state->topology, request);
-    if (member == nullptr) member = find_replaced_node(*state->topology, request);
-    if (member == nullptr || member->id != id || !voters.contains(id) ||
-        !check_admissible(request, *state)) {
-      continue;
-    }
-    if (co_await check_takeover_by_address(request)) requests.push_back(request);
-  }
-  if (requests.empty()) co_return std::string();
-  std::string command = co_await run_on_auxiliary_thread([&] {
-    return encode_command(plan_admission(*state->topology, requests, /*replaces_tokens=*/false));
-  });
-  // The log may have grown meanwhile.
-  const Result<MetadataState> new_state = raft_.compute_log_end_state();
-  co_return new_state && new_state->epoch == state->epoch ? command : std::string();
-}
-
 Task<Result<MetadataState>> MembershipManager::admit_node(JoinRequest request) {
   const NodeInfo& node = request.node;
   const auto is_member = [&] {
     return replica_.get_topology().find_node_by_incarnation(node.incarnation) != nullptr;
   };
-  const Result<> precheck = co_await register_successor(request);
   const Topology& topology = replica_.get_topology();
   if (const NodeInfo* leader = topology.find_node_by_incarnation(raft_.get_server().get_leader());
       std::exchange(request.needs_relay, false) && leader != nullptr) {
     co_return co_await transport_.call(leader->get_endpoint(), request, kRelayTimeout);
   }
-  if (const Result<> read = co_await raft_.confirm_read(); !read) {
-    if (precheck) co_return std::unexpected(read.error());
-    // The operator's answer to already_exists also ends this voter's wait for the member.
-    if (precheck.error().code == ErrorCode::already_exists &&
-        !raft_.get_witnesses().get_awaited_nodes().empty()) {
-      co_return std::unexpected(precheck.error());
-    }
-    // The local log may be outdated, so its refusal is not final.
-    co_return make_error(read.error().code, "{}; by the log of voter {}, {}", read.error().message,
+  if (const std::set<NodeId> voters = raft_.list_awaited_voters(); !voters.empty()) {
+    // The response to its admission was lost, and it is no witness until it has one.
+    const NodeInfo* member = topology.find_node_by_incarnation(node.incarnation);
+    if (member != nullptr && voters.contains(member->id)) co_return replica_.get_state();
+    co_return make_error(ErrorCode::not_ready,
+                         "voter {} has restarted, and waits for the Raft state of {}; if that is "
+                         "lost, see the status of that voter",
                          format_socket_address(transport_.get_local_address()),
-                         precheck.error().message);
+                         format_node_addresses(topology, voters));
   }
+  CO_RETURN_IF_ERROR(co_await raft_.confirm_read());
   if (is_member()) co_return replica_.get_state();
   if (const NodeInfo* predecessor = find_predecessor(replica_.get_topology(), request)) {
     co_await fetch_address_claims(predecessor->id);

@@ -9,7 +9,7 @@
 namespace widecore::cluster {
 
 // The leader's duties: admits nodes and keeps the set of voters healthy. It runs on core 0 of every
-// node, and is idle unless that node leads, or an election needs an admission.
+// node, and is idle unless that node leads.
 class MembershipManager {
  public:
   MembershipManager(const ClusterOptions& options, Transport& transport, RaftDriver& raft,
@@ -24,17 +24,9 @@ class MembershipManager {
 
   void start();
 
-  // The members whose empty successors wait for a leader.
-  std::set<NodeId> list_empty_nodes() const;
-
  private:
   Task<Result<MetadataState>> admit_node(JoinRequest request);
   Result<> check_admissible(const JoinRequest& request, const MetadataState& state) const;
-  Task<Result<>> register_successor(const JoinRequest& request);
-  Task<> run_successor_loop();
-  Task<> erase_stopped_successor(NodeId predecessor, SocketAddress address);
-  // Returns the admission of the running successors of voters, or an empty string.
-  Task<std::string> plan_first_admission();
   Task<Result<>> check_takeover_by_address(const JoinRequest& request) const;
   Task<> fetch_address_claims(NodeId predecessor);
   Task<Result<>> admit_waiting_nodes();
@@ -48,9 +40,6 @@ class MembershipManager {
   AddressTracker& address_tracker_;
   // The nodes that asked to join while an admission was running. They share the next entry.
   std::map<SocketAddress, JoinRequest> waiting_nodes_;
-  // The nodes that asked to succeed or replace a member while there was no leader, by that member.
-  std::map<NodeId, JoinRequest> successors_;
-  ConditionVariable successor_added_;
   Semaphore admission_mutex_{1};
   MonotonicTime next_admission_time_;
 };

@@ -44,21 +44,23 @@ struct RaftMessage {
 
   raft::Message message;
   uint64_t state_version = 0;  // The sender's RaftRecord::version.
-  // Of a vote request: the nodes that are removed, being removed, or succeeded by a server without
-  // a vote, once the candidate has committed its first entry. Older versions omit it.
-  std::vector<NodeId> removed_nodes{};
-  WIDECORE_FIELDS(message, state_version, removed_nodes)
+  WIDECORE_FIELDS(message, state_version)
 };
 
 struct WitnessResponse {
   uint64_t state_version = 0;
   Epoch epoch = 0;
-  // Whether the responder's own Raft state has been verified since its start. Older versions omit
-  // this and `log_end`.
-  bool is_verified = true;
+  // The responder takes part, and can have missed no commit. See VoterFailureTracker.
+  bool is_verified = false;
   std::pair<raft::Term, raft::LogIndex> log_end{};
-  bool has_lost_state = false;  // See RaftDriver::has_lost_state(). Older versions omit it.
-  WIDECORE_FIELDS(state_version, epoch, is_verified, log_end, has_lost_state)
+  bool has_lost_state = false;  // For the status of a node of 0.3.0, which omits the later fields.
+  // The ids for which the responder answers: its own, and RaftRecord::predecessor.
+  std::vector<raft::ServerId> servers{};
+  raft::Term term = 0;                       // It is durable.
+  std::vector<raft::ServerId> log_voters{};  // Of the last configuration up to `log_end`.
+  uint64_t requester_claim_version = 0;      // Of the greatest known AddressClaim of the requester.
+  WIDECORE_FIELDS(state_version, epoch, is_verified, log_end, has_lost_state, servers, term,
+                  log_voters, requester_claim_version)
 };
 
 // Asks for the greatest RaftMessage::state_version that the receiver has had from `server`.
@@ -67,20 +69,10 @@ struct WitnessRequest {
   using Response = WitnessResponse;
 
   raft::ServerId server = raft::kNoServer;
-  WIDECORE_FIELDS(server)
-};
-
-// To voters and starting nodes: an operator has declared that `nodes` will not return.
-// Errors: those with which the receiver's log would refuse `checked_removal`.
-struct LostNodesRequest {
-  static constexpr rpc::Verb kVerb = make_control_verb(23);
-  using Response = std::monostate;
-
-  std::vector<NodeId> nodes;
-  std::optional<RemoveNodes> checked_removal{};  // Older versions ignore it.
-  // The encoded Command for `checked_removal`, or empty. See RaftDriver::propose_at_election().
-  std::string command{};
-  WIDECORE_FIELDS(nodes, checked_removal, command)
+  raft::Term min_term = 0;  // The receiver advances to this term. A later response confirms that.
+  // If set, the receiver returns the response of this node, which the sender cannot reach.
+  std::optional<NodeId> relay_target{};
+  WIDECORE_FIELDS(server, min_term, relay_target)
 };
 
 struct RaftPauseResponse {

@@ -200,6 +200,10 @@ Task<Result<>> MetadataReplica::save_newest_state() {
     saved_removals_ = std::move(removals);
   }
   if (has_only_new_removals) co_return Result<>();
+  // A copy of the file must prove that this process exchanges no data with its suspended nodes.
+  for (const auto& [id, suspension] : state.topology->suspensions) {
+    while (published_epoch_ < suspension.epoch) co_await epoch_changed_.wait();
+  }
   CO_RETURN_IF_ERROR(co_await storage_.save_metadata(state));
   saved_epoch_ = state.epoch;
   saved_address_revision_ = address_revision;

@@ -10,7 +10,7 @@
 namespace widecore::cluster {
 namespace {
 
-constexpr RecordFormat kFormat{"WCMD", 4};
+constexpr RecordFormat kFormat{"WCMD", 5};
 constexpr std::string_view kIdentityFile = "identity";
 constexpr std::string_view kRaftFile = "raft";
 constexpr std::string_view kMetadataFile = "metadata";
@@ -27,6 +27,18 @@ Task<Result<std::optional<T>>> read_value(std::string path) {
   if (value.error().code != ErrorCode::corruption) co_return std::unexpected(value.error());
   log_warning("replacing a damaged file: {}", value.error().message);
   co_return std::optional<T>();
+}
+
+// A leader contacts a server only after the commit of the entry that gives a node its id. So the
+// log is committed up to that entry. Returns nothing if the log lacks it.
+std::optional<MetadataState> restore_metadata_from_log(const RaftRecord& record) {
+  Result<MetadataState> state = deserialize<MetadataState>(record.state.snapshot.data);
+  if (!state) return std::nullopt;
+  for (auto entry = record.state.entries.begin();
+       state->topology->find_node_by_incarnation(record.incarnation) == nullptr; ++entry) {
+    if (entry == record.state.entries.end() || !state->apply_entry(*entry)) return std::nullopt;
+  }
+  return std::move(*state);
 }
 
 }  // namespace
@@ -47,11 +59,8 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
                       co_await read_value<PendingRemovals>(get_path(kRemovalsFile)));
   if (stored.is_incarnation_new) CO_RETURN_IF_ERROR(co_await save_raft_record(stored.raft));
   if (!stored.metadata) {
-    Result<MetadataState> snapshot = deserialize<MetadataState>(stored.raft.state.snapshot.data);
-    if (snapshot && snapshot->topology->find_node_by_incarnation(stored.raft.incarnation)) {
-      stored.metadata = std::move(*snapshot);
-      stored.is_metadata_outdated = true;
-    }
+    stored.metadata = restore_metadata_from_log(stored.raft);
+    stored.is_metadata_outdated = stored.metadata.has_value();
   }
   if (stored.metadata && (!identity || identity->is_founding)) {
     stored.identity = {stored.metadata->topology->cluster_id};

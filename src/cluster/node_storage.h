@@ -19,8 +19,14 @@ struct NodeIdentity {
   bool has_predecessor_data = false;  // This is the data directory of that process, or a copy.
   // Of the process that saved the file; NodeStorage sets it. It is 0 in a file of an older version.
   uint64_t machine_fingerprint = 0;
+  // That process has published every suspension up to this epoch.
+  std::optional<Epoch> predecessor_epoch{};
+  // Of the last AddressClaim that belongs to this data directory. A later one is another process's.
+  std::optional<uint64_t> claim_version{};
   WIDECORE_FIELDS(cluster_id, is_founding, has_unfenced_predecessor, has_predecessor_data,
-                  machine_fingerprint)
+                  machine_fingerprint, predecessor_epoch, claim_version)
+
+  bool operator==(const NodeIdentity&) const = default;
 };
 
 // The id is stored with the state that it names, so that they can only be lost together.
@@ -30,7 +36,9 @@ struct RaftRecord {
   uint64_t version = 0;  // Counts the changes of `state`.
   // The greatest version in a message from each other server. It proves a rollback of that server.
   std::map<raft::ServerId, uint64_t> witnessed_versions;
-  WIDECORE_FIELDS(incarnation, state, version, witnessed_versions)
+  // The rolled-back server whose `witnessed_versions` this record continues.
+  raft::ServerId predecessor = raft::kNoServer;
+  WIDECORE_FIELDS(incarnation, state, version, witnessed_versions, predecessor)
 };
 
 // Returns the record of a new server with a random id.
@@ -41,7 +49,7 @@ struct StoredNodeState {
   RaftRecord raft;
   bool is_incarnation_new = false;
   std::optional<MetadataState> metadata;  // Absent until the node is a member.
-  // The metadata is the Raft snapshot, which may lack changes that the node has served.
+  // The metadata is a prefix of the Raft log, and may lack changes that the node has served.
   bool is_metadata_outdated = false;
   std::optional<PendingRemovals> removals;
   // It is saved with `metadata`, so that they can only be lost together. Older versions omit it.

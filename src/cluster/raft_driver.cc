@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "base/logging.h"
 #include "runtime/metrics.h"
+#include "runtime/position_file.h"
 #include "runtime/preemptible_serialization.h"
 
 namespace widecore::cluster {
@@ -11,11 +12,16 @@ namespace {
 // A node that no leader has contacted needs ticks only to retry its registration.
 constexpr int kNonMemberTickFactor = 5;
 constexpr Duration kRegistrationTimeout = 15s;
-constexpr std::string_view kRollbackReason = "its Raft state is older than what it has sent";
 
 std::unique_ptr<raft::RaftServer> make_server(const RaftRecord& record) {
   return std::make_unique<raft::RaftServer>(record.incarnation, record.state, raft::RaftOptions(),
                                             get_random()());
+}
+
+DiskEvidence get_disk_evidence() {
+  const PositionEvidence evidence = get_position_evidence();
+  if (evidence.verdict == PositionVerdict::rolled_back) return DiskEvidence::rolled_back;
+  return evidence.is_raft_state_verified ? DiskEvidence::current : DiskEvidence::unknown;
 }
 
 }  // namespace
@@ -31,20 +37,9 @@ RaftDriver::RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_pe
       storage_(storage),
       replica_(replica),
       failure_detector_(failure_detector),
-      address_tracker_(address_tracker) {
-  // A node that has moved needs this handler before start().
-  transport_.register_call_handler<LostNodesRequest>(
-      [this](rpc::Endpoint, LostNodesRequest request) -> Task<Result<std::monostate>> {
-        if (request.checked_removal) CO_RETURN_IF_ERROR(check_removal(*request.checked_removal));
-        for (const NodeId node : request.nodes) mark_node_dead(node);
-        if (!request.command.empty()) {
-          set_first_admission({});
-          removal_deadline_ = get_monotonic_time() + kFirstCommandTimeout;
-          propose_at_election(std::move(request.command));
-        }
-        co_return std::monostate();
-      });
-}
+      address_tracker_(address_tracker),
+      recovery_(local_node_id, record_, replica.get_topology().nodes[local_node_id].address_version,
+                get_disk_evidence()) {}
 
 Result<MetadataState> RaftDriver::compute_log_end_state() const {
   MetadataState state = replica_.get_state();
@@ -57,98 +52,28 @@ Result<MetadataState> RaftDriver::compute_log_end_state() const {
   return state;
 }
 
-Result<> RaftDriver::check_removal(const RemoveNodes& removal) const {
-  ASSIGN_OR_RETURN(const MetadataState state, compute_log_end_state());
-  ASSIGN_OR_RETURN(const MetadataVersion version,
-                   state.evaluate_change(TopologyChange(removal), state.epoch + 1));
-  return check_proposal({state.schema, state.topology}, version);
-}
-
-std::vector<NodeId> RaftDriver::list_removed_nodes(const std::string& command) const {
-  Result<MetadataState> state = compute_log_end_state();
-  if (!state || !state->apply_entry({.index = state->epoch + 1, .command = command})) return {};
-  const std::vector<NodeInfo>& members = replica_.get_topology().nodes;
-  std::vector<NodeId> nodes;
-  for (const NodeInfo& node : state->topology->nodes) {
-    const bool is_succeeded = node.id < members.size() &&
-                              node.incarnation != members[node.id].incarnation &&
-                              std::ranges::count(state->voters, node.incarnation) == 0;
-    if (!node.is_participant() || is_succeeded) nodes.push_back(node.id);
+WitnessResponse RaftDriver::answer_witness_request(const WitnessRequest& request) {
+  if (request.min_term > min_term_) {
+    min_term_ = request.min_term;
+    signal_activity();
   }
-  return nodes;
+  const auto version = record_.witnessed_versions.find(request.server);
+  const NodeInfo* requester = replica_.get_topology().find_node_by_incarnation(request.server);
+  return {.state_version = version == record_.witnessed_versions.end() ? 0 : version->second,
+          .epoch = replica_.get_epoch(),
+          .is_verified = is_verified() && address_tracker_.is_vote_fenced() &&
+                         !failure_tracker_.may_have_missed_commits(),
+          .log_end = record_.state.get_log_end(),
+          .has_lost_state = !is_registered(),
+          .servers = {record_.incarnation, record_.predecessor},
+          .term = saved_term_,
+          .log_voters = list_log_voters(record_.state),
+          .requester_claim_version = requester == nullptr ? 0 : requester->address_version};
 }
 
-void RaftDriver::set_first_admission(std::string command) {
-  if (get_monotonic_time() < removal_deadline_) return;
-  server_->set_first_command({});
-  if (!command.empty()) propose_at_election(std::move(command));
-}
-
-void RaftDriver::propose_at_election(std::string command) {
-  // The caller has checked `command` against `record_`, which lacks entries received during a save.
-  const raft::RaftLog& log = server_->get_log();
-  if (record_.state.get_log_end() != std::pair(log.get_last_term(), log.get_last_index())) return;
-  std::vector<NodeId> nodes = list_removed_nodes(command);
-  for (const NodeId id : list_removed_nodes({})) std::erase(nodes, id);
-  const std::set<NodeId> voters = replica_.get_state().list_voter_nodes();
-  if (std::ranges::none_of(nodes, [&](NodeId id) { return voters.contains(id); })) return;
-  first_command_nodes_ = std::move(nodes);
-  first_command_deadline_ = get_monotonic_time() + kFirstCommandTimeout;
-  server_->set_first_command(std::move(command));
-}
-
-void RaftDriver::discard_outdated_first_command() {
-  const auto is_up = [this](NodeId id) { return failure_detector_.is_node_up(id); };
-  if (get_monotonic_time() >= first_command_deadline_ ||
-      std::ranges::any_of(first_command_nodes_, is_up)) {
-    server_->set_first_command({});
-  }
-}
-
-bool RaftDriver::can_vote_for_removal() const {
-  const auto ends_wait = [this](std::span<const NodeId> removed_nodes) {
-    return witnesses_.has_enough_answers_without(record_.incarnation, removed_nodes);
-  };
-  return !witnesses_.get_awaited_nodes().empty() &&
-         (ends_wait(candidate_removed_nodes_) ||
-          ends_wait(list_removed_nodes(server_->get_first_command())));
-}
-
-// An awaited voter may have a committed entry that a new leader overwrites. That leader must not be
-// able to commit anything while that voter stays a member.
-bool RaftDriver::may_exchange_message(raft::ServerId peer, const RaftMessage& message) const {
-  if (witnesses_.is_outdated_candidacy(message.message)) return false;
-  if (!is_awaiting_witnesses()) return true;
-  const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(peer);
-  if (node == nullptr || !witnesses_.has_answered(node->id) ||
-      witnesses_.get_witnessed_version() > initial_version_) {
-    return false;
-  }
-  return !std::holds_alternative<raft::VoteRequest>(message.message.body) ||
-         witnesses_.has_enough_answers_without(record_.incarnation, message.removed_nodes);
-}
-
-bool RaftDriver::is_vote_fenced(std::span<const NodeId> removed_nodes) const {
-  if (!address_tracker_.is_fence_provisional()) return true;
-  std::set<NodeId> nodes = witnesses_.get_lost_nodes();
-  nodes.insert(removed_nodes.begin(), removed_nodes.end());
-  return address_tracker_.is_vote_fenced_without(std::move(nodes));
-}
-
-// A leader from before the wait could commit entries with this server, and another one with the
-// earlier process. So only a leader whose candidacy has passed this check is followed.
-bool RaftDriver::check_address_fence(const RaftMessage& message) {
-  if (is_vote_fenced()) return true;
-  const raft::MessageBody& body = message.message.body;
-  const std::pair candidacy(message.message.source, message.message.term);
-  if (const auto* request = std::get_if<raft::VoteRequest>(&body)) {
-    if (!is_vote_fenced(message.removed_nodes)) return false;
-    if (!request->is_pre_vote) fencing_candidacies_.insert(candidacy);
-    return true;
-  }
-  return std::holds_alternative<raft::VoteResponse>(body) ||
-         std::holds_alternative<raft::AppendResponse>(body) ||
-         fencing_candidacies_.contains(candidacy);
+bool RaftDriver::may_exchange_message(const raft::Message& message) const {
+  return address_tracker_.is_vote_fenced() &&
+         (is_incarnation_new_ || !recovery_.is_message_blocked(message));
 }
 
 void RaftDriver::start(bool is_incarnation_new) {
@@ -160,11 +85,8 @@ void RaftDriver::start(bool is_incarnation_new) {
       std::bind_front(&RaftDriver::receive_message, this));
   transport_.register_call_handler<WitnessRequest>(
       [this](rpc::Endpoint, WitnessRequest request) -> Task<Result<WitnessResponse>> {
-        const auto known = record_.witnessed_versions.find(request.server);
-        co_return WitnessResponse{
-            known == record_.witnessed_versions.end() ? 0 : known->second, replica_.get_epoch(),
-            is_verified() && is_vote_fenced() && !witnesses_.may_have_missed_commits(),
-            record_.state.get_log_end(), has_lost_state()};
+        if (request.relay_target) co_return co_await witnesses_.relay_request(request);
+        co_return answer_witness_request(request);
       });
   transport_.register_call_handler<RaftPauseRequest>(
       [this](rpc::Endpoint, RaftPauseRequest request) -> Task<Result<RaftPauseResponse>> {
@@ -190,9 +112,9 @@ std::optional<raft::ServerId> RaftDriver::find_unregistered_incarnation() const 
   return record_.incarnation;
 }
 
-bool RaftDriver::has_lost_state() const {
-  return !is_registered() ||
-         (is_awaiting_witnesses() && witnesses_.get_witnessed_version() > initial_version_);
+std::set<NodeId> RaftDriver::list_awaited_voters() const {
+  if (is_incarnation_new_ || (is_active_ && server_->get_leader() != raft::kNoServer)) return {};
+  return recovery_.list_awaited_nodes(replica_.get_state());
 }
 
 bool RaftDriver::is_registration_overdue() const {
@@ -232,62 +154,42 @@ Task<> RaftDriver::run_tick_loop() {
     signal_activity();
     const bool has_joined_group = !server_->get_log().get_configuration().voters.empty();
     co_await sleep_for(has_joined_group ? tick_period_ : kNonMemberTickFactor * tick_period_);
-    witnesses_.track_voter_failures(server_->get_leader() != raft::kNoServer);
-    discard_outdated_first_command();
+    failure_tracker_.track_voter_failures(server_->get_leader() != raft::kNoServer);
     if (is_paused()) continue;
     if (server_->is_leader() || !is_disk_stalled()) server_->advance_tick();
   }
 }
 
-Task<> RaftDriver::verify_record() {
-  const uint64_t version = co_await witnesses_.fetch_witnessed_version(
-      record_.incarnation, server_->get_log().get_configuration().voters);
-  is_record_verified_ = version <= initial_version_;
-  has_rollback_evidence_ = !is_record_verified_;
-  signal_activity();
-  if (is_record_verified_) co_await query_late_witnesses();
-}
-
-Task<bool> RaftDriver::is_record_outdated() {
-  const uint64_t witnessed_version =
-      co_await witnesses_.fetch_witnessed_version(record_.incarnation);
-  co_return !is_incarnation_new_ && witnessed_version > record_.version;
-}
-
-// Otherwise only the next restart would expose a rollback, perhaps while another voter has lost its
-// disk, and the group would then have no quorum.
-Task<> RaftDriver::query_late_witnesses() {
-  while (!is_incarnation_new_ && co_await witnesses_.wait_for_unheard_voter()) {
-    if (co_await is_record_outdated()) {
-      has_rollback_evidence_ = true;
-      signal_activity();
-      co_return;
+// A waiting server is a witness too. It saves a term without raising RaftRecord::version, which
+// would hide its own rollback.
+Task<> RaftDriver::wait_for_witnesses() {
+  spawn(witnesses_.run_recovery([this] { signal_activity(); }));
+  while (recovery_.is_waiting() && !adopted_record_) {
+    if (min_term_ > record_.state.term) {
+      record_.state.term = min_term_;
+      record_.state.voted_for = raft::kNoServer;
+      co_await save_record();
+    } else {
+      co_await activity_.wait();
     }
   }
+  min_term_ = std::max(min_term_, recovery_.get_fence_term());
 }
 
 Task<> RaftDriver::run_output_loop() {
-  if (!is_incarnation_new_) spawn(verify_record());
-  while (is_awaiting_witnesses() && !has_rollback_evidence_) {
-    discard_outdated_first_command();
-    if (can_vote_for_removal()) {
-      witnesses_.ignore_repeated_versions();
-      break;
-    }
-    static_cast<void>(co_await activity_.wait_for(tick_period_));
-  }
-  if (has_rollback_evidence_) co_await replace_incarnation(kRollbackReason);
+  if (!is_incarnation_new_) co_await wait_for_witnesses();
   is_active_ = true;
   spawn(run_tick_loop());
   while (true) {
-    if (!is_incarnation_new_ && has_rollback_evidence_) {
-      co_await replace_incarnation(kRollbackReason);
+    if (is_in_phase(VoterRecovery::Phase::rolled_back)) {
+      co_await replace_incarnation("its Raft state is older than what it has sent");
     }
     if (was_registered_ && !is_registered()) {
       co_await replace_incarnation("the cluster knows it by another id");
     }
     if (adopted_record_) co_await install_record(*std::exchange(adopted_record_, {}));
     was_registered_ |= is_registered();
+    server_->advance_term(min_term_);
     raft::Output output = server_->take_output();
     if (output.state) {
       record_.state = std::move(*output.state);
@@ -295,6 +197,10 @@ Task<> RaftDriver::run_output_loop() {
     }
     // A message has no effect here until its sender's version is durable.
     if (std::exchange(has_unsaved_witness_, false) || output.state) co_await save_record();
+    if (address_tracker_.is_vote_fenced() &&
+        (is_incarnation_new_ || is_in_phase(VoterRecovery::Phase::verified))) {
+      record_raft_state_verified();
+    }
     const raft::LogIndex committed_index =
         output.committed_entries.empty() ? 0 : output.committed_entries.back().index;
     apply_output(std::move(output));
@@ -306,7 +212,14 @@ Task<> RaftDriver::run_output_loop() {
 
 Task<> RaftDriver::replace_incarnation(std::string_view reason) {
   log_warning("this node rejoins the metadata group under a new id, because {}", reason);
-  return install_record(generate_raft_record());
+  RaftRecord record = generate_raft_record();
+  // Other restarted voters need an answer for the registered id until they can replace it.
+  const raft::ServerId registered_id = replica_.get_topology().nodes[local_node_id_].incarnation;
+  if (registered_id == record_.incarnation || registered_id == record_.predecessor) {
+    record.predecessor = registered_id;
+    record.witnessed_versions = record_.witnessed_versions;
+  }
+  return install_record(std::move(record));
 }
 
 Task<> RaftDriver::install_record(RaftRecord record) {
@@ -324,7 +237,6 @@ Task<> RaftDriver::install_record(RaftRecord record) {
 
 void RaftDriver::adopt_record(RaftRecord record) {
   adopted_record_ = std::move(record);
-  for (const NodeInfo& node : replica_.get_topology().nodes) witnesses_.mark_node_lost(node.id);
   signal_activity();
 }
 
@@ -348,12 +260,11 @@ Task<> RaftDriver::save_record() {
   save_start_time_ = get_monotonic_time();
   co_await save_with_retries([&] { return storage_.save_raft_record(record_); });
   save_start_time_.reset();
+  saved_term_ = record_.state.term;
 }
 
 void RaftDriver::receive_message(const rpc::Endpoint& source, RaftMessage received) {
-  if (!received.removed_nodes.empty()) candidate_removed_nodes_ = received.removed_nodes;
-  if (!is_active_ || is_paused() || is_disk_stalled() ||
-      !may_exchange_message(received.message.source, received) || !check_address_fence(received)) {
+  if (!is_active_ || is_paused() || is_disk_stalled() || !may_exchange_message(received.message)) {
     return;
   }
   source_endpoints_[received.message.source] = source;
@@ -403,13 +314,8 @@ void RaftDriver::apply_output(raft::Output output) {
 
 void RaftDriver::send_message(raft::Message message) {
   const raft::ServerId destination = message.destination;
-  RaftMessage sent{std::move(message), record_.version};
-  // A replica that a peer has brought ahead of the log would skip the first entry.
-  if (std::holds_alternative<raft::VoteRequest>(sent.message.body) &&
-      replica_.get_epoch() <= record_.state.get_log_end().second) {
-    sent.removed_nodes = list_removed_nodes(server_->get_first_command());
-  }
-  if (!may_exchange_message(destination, sent) || !check_address_fence(sent)) return;
+  if (!may_exchange_message(message)) return;
+  const RaftMessage sent{std::move(message), record_.version};
   if (const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(destination)) {
     transport_.send_message(node->get_endpoint(), sent);
   } else if (const auto source = source_endpoints_.find(destination);

@@ -1,106 +1,114 @@
 #include "cluster/raft_witnesses.h"
 
+#include "model/features.h"
+
 namespace widecore::cluster {
 namespace {
 
 constexpr Duration kWitnessTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kBrokenLinkTimeout = 5s;
-constexpr size_t kMaxNonVoterWitnessCount = 4;
-// The witness with the newest log wins an election within this time, unless it has failed too.
-constexpr Duration kVoteRestrictionDuration = 10s;
 constexpr Duration kMinPauseDuration = 2s;
 // A server without contact to its leader, or to a majority, has none after this many ticks.
 constexpr int kLeaderExpiryTickCount = 40;
 
 }  // namespace
 
-RaftWitnesses::RaftWitnesses(Transport& transport, MetadataReplica& replica,
-                             const FailureDetector& failure_detector)
-    : transport_(transport), replica_(replica), failure_detector_(failure_detector) {}
-
-Task<uint64_t> RaftWitnesses::fetch_witnessed_version(raft::ServerId server,
-                                                      std::vector<raft::ServerId> log_voters) {
-  std::set<NodeId> asked_nodes;
-  const MonotonicTime link_deadline = get_monotonic_time() + kBrokenLinkTimeout;
-  const auto is_behind_broken_link = [&](NodeId id) {
-    return has_enough_answers_ && unreachable_nodes_.contains(id) &&
-           get_monotonic_time() >= link_deadline;
-  };
-  const bool has_other_log_voter =
-      std::ranges::any_of(log_voters, [&](raft::ServerId voter) { return voter != server; });
-  while (true) {
-    std::set<NodeId> witnesses = list_other_voters();
-    // A disk from when the node was the only voter is exposed by the nodes that joined first.
-    if (witnesses.empty()) {
-      for (const NodeInfo& node : replica_.get_topology().nodes) {
-        if (transport_.is_local(node.get_endpoint()) || !node.is_participant()) continue;
-        if (witnesses.size() < kMaxNonVoterWitnessCount) witnesses.insert(node.id);
-      }
+// The voters that were down are asked as they return. Otherwise only the next restart would expose
+// a rollback, perhaps while another voter has lost its disk, and the group would have no quorum.
+Task<> RaftWitnesses::run_recovery(std::function<void()> on_phase_change) {
+  using Phase = VoterRecovery::Phase;
+  const raft::ServerId server = record_.incarnation;
+  start_time_ = get_monotonic_time();
+  while (record_.incarnation == server) {
+    const std::set<NodeId> witnesses = recovery_.list_witnesses(replica_.get_state());
+    const Phase old_phase = recovery_.get_phase();
+    recovery_.advance_phase(
+        replica_.get_state(), record_,
+        std::ranges::any_of(witnesses, [this](NodeId id) { return is_pending(id); }));
+    const Phase phase = recovery_.get_phase();
+    if (phase != old_phase) on_phase_change();
+    const auto has_answer = [this](NodeId id) { return recovery_.has_answer(id); };
+    if (phase == Phase::rolled_back ||
+        (phase == Phase::verified && std::ranges::all_of(witnesses, has_answer))) {
+      co_return;
     }
-    awaited_nodes_ = list_missing_voters(server);
-    const auto is_up = [this](NodeId id) { return failure_detector_.is_node_up(id); };
-    // Otherwise all are asked again, because one that has answered may be verified by now.
-    if (awaited_nodes_.empty()) {
-      std::erase_if(witnesses, [&](NodeId id) {
-        return heard_nodes_.contains(id) || (asked_nodes.contains(id) && !is_up(id)) ||
-               is_behind_broken_link(id);
-      });
+    for (const NodeId id : witnesses) {
+      const bool is_needed =
+          recovery_.is_waiting() ||
+          (failure_detector_.is_node_up(id) && (phase == Phase::catching_up || !has_answer(id)));
+      if (is_needed && !std::exchange(requests_[id].is_running, true)) spawn(ask_witness(id));
     }
-    std::erase_if(awaited_nodes_,
-                  [&](NodeId id) { return !asked_nodes.contains(id) || is_up(id); });
-    if (witnesses.empty()) {
-      // After the loss of the `metadata` file, the applied state may have none of the other voters
-      // of the log. Gossip brings a later state.
-      if (!has_other_log_voter || !heard_nodes_.empty() || !lost_nodes_.empty() ||
-          !list_other_voters().empty()) {
-        break;
-      }
-      co_await sleep_for(kRetryDelay);
-      continue;
-    }
-    std::set<NodeId> unapplied_voters;
-    if (!awaited_nodes_.empty()) {
-      for (const raft::ServerId voter : log_voters) {
-        const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(voter);
-        if (voter == server || node == nullptr || witnesses.contains(node->id)) continue;
-        if (is_up(node->id)) unapplied_voters.insert(node->id);
-      }
-    }
-    if (!asked_nodes.empty()) co_await sleep_for(kRetryDelay);
-    WaitGroup requests;
-    for (const NodeId id : witnesses) requests.spawn(ask_witness(id, server, heard_nodes_));
-    for (const NodeId id : unapplied_voters) {
-      requests.spawn(ask_witness(id, server, heard_unapplied_voters_));
-    }
-    co_await requests.wait();
-    asked_nodes.merge(witnesses);
+    static_cast<void>(co_await request_completed_.wait_for(kRetryDelay));
   }
-  has_enough_answers_ = true;
-  if (!verification_time_) verification_time_ = get_monotonic_time();
-  co_return witnessed_version_;
 }
 
-bool RaftWitnesses::has_enough_answers_without(raft::ServerId server,
-                                               std::span<const NodeId> removed_nodes) const {
-  const auto is_pending = [this](NodeId id) {
-    return !has_answered(id) && failure_detector_.is_node_up(id);
-  };
-  return list_missing_voters(server, removed_nodes).empty() &&
-         std::ranges::none_of(list_other_voters(), is_pending);
+bool RaftWitnesses::is_pending(NodeId witness) {
+  if (recovery_.has_answer(witness)) return false;
+  const RequestStatus& request = requests_[witness];
+  const bool is_behind_broken_link =
+      request.is_unreachable && get_monotonic_time() >= start_time_ + kBrokenLinkTimeout;
+  return !request.has_completed ||
+         (failure_detector_.is_node_up(witness) && !is_behind_broken_link);
 }
 
-void RaftWitnesses::track_voter_failures(bool has_leader) {
+// The local metadata may be as old as the Raft state, so it is brought up to each witness's.
+Task<Result<WitnessResponse>> RaftWitnesses::send_request(NodeId node, WitnessRequest request) {
+  const rpc::Endpoint endpoint = replica_.get_topology().nodes[node].get_endpoint();
+  CO_ASSIGN_OR_RETURN(WitnessResponse response,
+                      co_await transport_.call(endpoint, request, kWitnessTimeout));
+  CO_RETURN_IF_ERROR(co_await replica_.fetch_epoch(endpoint, response.epoch));
+  co_return response;
+}
+
+Task<Result<WitnessResponse>> RaftWitnesses::relay_request(WitnessRequest request) {
+  const NodeId target = *std::exchange(request.relay_target, {});
+  if (target >= replica_.get_topology().nodes.size()) {
+    co_return make_error(ErrorCode::not_found, "node {} is unknown", target);
+  }
+  co_return co_await send_request(target, request);
+}
+
+// A node of 0.3.0 would answer for itself.
+std::optional<NodeId> RaftWitnesses::choose_relay() const {
+  if (!is_feature_enabled(*replica_.get_state().schema, Feature::strict_verification)) return {};
+  std::vector<NodeId> relays;
+  for (const auto& [id, request] : requests_) {
+    if (!request.is_unreachable && recovery_.has_answer(id)) relays.push_back(id);
+  }
+  if (relays.empty()) return {};
+  return relays[get_random().draw_below(relays.size())];
+}
+
+Task<> RaftWitnesses::ask_witness(NodeId witness) {
+  WitnessRequest message{record_.incarnation, recovery_.get_fence_term()};
+  Result<WitnessResponse> response = co_await send_request(witness, message);
+  RequestStatus& request = requests_[witness];
+  request.is_unreachable = !response && (response.error().code == ErrorCode::timeout ||
+                                         response.error().code == ErrorCode::connection_failed);
+  if (request.is_unreachable && failure_detector_.is_node_up(witness)) {
+    message.relay_target = witness;
+    if (const auto relay = choose_relay()) response = co_await send_request(*relay, message);
+  }
+  if (response) recovery_.record_answer(witness, std::move(*response));
+  request.has_completed = true;
+  request_completed_.notify_all();
+  co_await sleep_for(kRetryDelay);
+  request.is_running = false;
+}
+
+void VoterFailureTracker::track_voter_failures(bool has_leader) {
   if (has_missed_ticks()) {
     unobserved_voters_.insert(up_voters_.begin(), up_voters_.end());
     stale_leader_tick_count_ = kLeaderExpiryTickCount;
   }
   last_tick_time_ = get_monotonic_time();
-  for (const NodeId id : std::exchange(up_voters_, list_other_voters())) {
+  for (const NodeId id : std::exchange(up_voters_, replica_.get_state().list_voter_nodes())) {
     if (!failure_detector_.is_node_up(id) && !failure_detector_.has_announced_stop(id)) {
       unobserved_voters_.insert(id);
     }
   }
+  up_voters_.erase(local_node_id_);
   std::erase_if(up_voters_, [this](NodeId id) { return !failure_detector_.is_node_up(id); });
   if (stale_leader_tick_count_ > 0) {
     --stale_leader_tick_count_;
@@ -109,82 +117,14 @@ void RaftWitnesses::track_voter_failures(bool has_leader) {
   }
 }
 
-bool RaftWitnesses::has_missed_ticks() const {
+bool VoterFailureTracker::has_missed_ticks() const {
   return last_tick_time_ && get_monotonic_time() >= *last_tick_time_ + kMinPauseDuration;
 }
 
-bool RaftWitnesses::may_have_missed_commits() const {
+bool VoterFailureTracker::may_have_missed_commits() const {
   std::set<NodeId> voters = unobserved_voters_;
   if (has_missed_ticks()) voters.insert(up_voters_.begin(), up_voters_.end());
   return voters.size() > replica_.get_state().voters.size() / 2;
-}
-
-Task<bool> RaftWitnesses::wait_for_unheard_voter() {
-  while (true) {
-    std::set<NodeId> voters = list_other_voters();
-    std::erase_if(voters, [&](NodeId id) { return heard_nodes_.contains(id); });
-    if (voters.empty()) co_return false;
-    if (std::ranges::any_of(voters, [&](NodeId id) { return failure_detector_.is_node_up(id); })) {
-      co_return true;
-    }
-    co_await sleep_for(kRetryDelay);
-  }
-}
-
-bool RaftWitnesses::is_outdated_candidacy(const raft::Message& message) const {
-  const auto* request = std::get_if<raft::VoteRequest>(&message.body);
-  return request != nullptr &&
-         (!verification_time_ ||
-          get_monotonic_time() < *verification_time_ + kVoteRestrictionDuration) &&
-         std::pair(request->last_term, request->last_index) < max_log_end_ &&
-         !std::ranges::includes(heard_nodes_, list_other_voters());
-}
-
-std::set<NodeId> RaftWitnesses::list_other_voters() const {
-  std::set<NodeId> ids = replica_.get_state().list_voter_nodes();
-  std::erase_if(ids, [this](NodeId id) {
-    return transport_.is_local(replica_.get_topology().nodes[id].get_endpoint());
-  });
-  return ids;
-}
-
-std::set<NodeId> RaftWitnesses::list_missing_voters(raft::ServerId server,
-                                                    std::span<const NodeId> removed_nodes) const {
-  if (has_enough_answers_) return {};
-  const MetadataState& state = replica_.get_state();
-  std::set<NodeId> missing_voters = list_other_voters();
-  std::erase_if(missing_voters, [&](NodeId id) { return heard_nodes_.contains(id); });
-  // A voter that will not return may have formed a majority with `server` and with one that will.
-  const bool is_majority = std::ranges::count(state.voters, server) != 0 &&
-                           missing_voters.size() + 1 > state.voters.size() / 2;
-  if (!is_majority && !heard_nodes_.empty()) missing_voters.clear();
-  std::erase_if(missing_voters, [&](NodeId id) {
-    return lost_nodes_.contains(id) || std::ranges::count(removed_nodes, id) != 0 ||
-           !state.topology->nodes[id].is_participant();
-  });
-  return missing_voters;
-}
-
-// The list of voters may be as old as the Raft state, so it is brought up to each witness's.
-Task<> RaftWitnesses::ask_witness(NodeId node, raft::ServerId server,
-                                  std::set<NodeId>& responders) {
-  const rpc::Endpoint witness = replica_.get_topology().nodes[node].get_endpoint();
-  const auto response = co_await transport_.call(witness, WitnessRequest{server}, kWitnessTimeout);
-  unreachable_nodes_.erase(node);
-  if (!response && (response.error().code == ErrorCode::timeout ||
-                    response.error().code == ErrorCode::connection_failed)) {
-    unreachable_nodes_.insert(node);
-  }
-  if (!response || !co_await replica_.fetch_epoch(witness, response->epoch)) co_return;
-  if (!ignores_repeated_versions_ || !has_answered(node)) {
-    witnessed_version_ = std::max(witnessed_version_, response->state_version);
-  }
-  responders.insert(node);
-  nodes_with_lost_state_.erase(node);
-  if (response->has_lost_state) nodes_with_lost_state_.insert(node);
-  if (!heard_nodes_.contains(node)) co_return;
-  max_log_end_ = std::max(max_log_end_, response->log_end);
-  has_enough_answers_ |= response->is_verified && list_other_voters().contains(node);
 }
 
 }  // namespace widecore::cluster

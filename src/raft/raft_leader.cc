@@ -71,17 +71,12 @@ bool RaftServer::is_caught_up(ServerId server) const {
          progress->second.ticks_since_response <= options_.election_timeout_ticks;
 }
 
-void RaftServer::set_first_command(std::string command) {
-  if (!is_leader()) first_command_ = std::move(command);
-}
-
 void RaftServer::become_leader() {
   role_ = Role::leader;
   leader_ = id_;
   confirmed_read_round_ = read_round_;
   update_progress_members();
-  first_command_.clear();
-  append_entry({.command = std::exchange(candidate_command_, {})});
+  append_entry({});
 }
 
 void RaftServer::advance_leader_tick() {

@@ -80,7 +80,6 @@ void RaftServer::become_follower(Term term, ServerId leader) {
   }
   role_ = Role::follower;
   leader_ = leader;
-  if (leader != kNoServer) first_command_.clear();
   progress_.clear();
   reset_election_timer();
 }
@@ -95,7 +94,6 @@ void RaftServer::start_election(Role role) {
   if (!is_pre_vote) {
     term_ = election_term;
     voted_for_ = id_;
-    candidate_command_ = first_command_;
     is_state_changed_ = true;
   }
   for (const ServerId voter : log_.get_configuration().voters) {

@@ -46,6 +46,10 @@ class RaftServer {
 
   void advance_tick();
   void receive_message(Message message);
+  // Ends all terms before `term`, as a message of that term does.
+  void advance_term(Term term) {
+    if (term > term_) become_follower(term, kNoServer);
+  }
   Output take_output();
 
   // Appends `command` and returns its index. The entry may be lost if the leader changes.
@@ -55,13 +59,6 @@ class RaftServer {
   // Errors: not_ready: can_change_configuration() is false.
   //         invalid_argument: no voter remains, or the voter sets differ in more than one server.
   Result<LogIndex> propose_configuration(Configuration configuration);
-  // If this server wins an election that it starts later, `command` is the first entry of its term,
-  // instead of an empty one. A leader ignores the call, and a request of a leader undoes it.
-  void set_first_command(std::string command);
-  // A candidate keeps the command with which it started its election.
-  const std::string& get_first_command() const {
-    return role_ == Role::candidate ? candidate_command_ : first_command_;
-  }
   // Starts a linearizable read and returns its id. It is never confirmed if the leader changes.
   // Errors: not_ready: this server is not the leader.
   Result<uint64_t> request_read();
@@ -138,8 +135,6 @@ class RaftServer {
   uint32_t elapsed_ticks_ = 0;
   uint32_t election_deadline_ticks_ = 0;
   std::set<ServerId> votes_;
-  std::string first_command_;
-  std::string candidate_command_;
 
   std::map<ServerId, Progress> progress_;
   uint64_t read_round_ = 0;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/result_set.h"
 #include "simulation/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
@@ -24,7 +22,7 @@ class SupersededNodeTest : public testing::Test, protected ClusterFixture {
   }
 };
 
-// A known issue: the original has the same input as an isolated node without a copy.
+// The original has the same input as an isolated node without a copy.
 TEST_F(SupersededNodeTest, IsolatedOriginalMissesAWriteAtAll) {
   cluster.start_all_nodes();
   simulation.run_for(3s);
@@ -50,9 +48,8 @@ TEST_F(SupersededNodeTest, IsolatedOriginalMissesAWriteAtAll) {
   }
   Result<ByteBuffer> reply =
       execute_query(original, "SELECT id FROM simulation.t WHERE id = 1", ConsistencyLevel::one);
-  const bool is_row_missing =
-      reply && client::ResultSet::decode(std::move(*reply))->get_row_count() == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_row_missing), "is_row_missing");
+  ASSERT_OK(reply);
+  EXPECT_EQ(client::ResultSet::decode(std::move(*reply))->get_row_count(), 0U);
 }
 
 class SupersededQuorumTest : public SupersededNodeTest,

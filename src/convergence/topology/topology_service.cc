@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "cluster/messages.h"
+#include "cluster/start_progress.h"
 #include "cluster/suspension.h"
 #include "cluster/transport.h"
 
@@ -15,8 +16,7 @@ constexpr Duration kProgressPeriod = 2s;
 constexpr Duration kCleanupWaitTimeout = 10s;
 // A starting node that cannot end its suspension in this time opens its ports anyway.
 constexpr Duration kResumptionWaitTimeout = 10s;
-constexpr Duration kLostNodesRequestTimeout = 1s;
-constexpr Duration kNodeStartTimeout = 15s;
+constexpr Duration kProbeTimeout = 1s;
 
 std::vector<NodeId> list_departing_nodes(const cluster::TopologyChange& change) {
   if (const auto* removal = std::get_if<cluster::RemoveNodes>(&change)) return removal->nodes;
@@ -44,11 +44,18 @@ Task<> TopologyService::report_core_count() {
   while (true) {
     const auto metadata = context_.get_metadata();
     const cluster::NodeInfo& node = metadata->get_local_node();
-    if (node.core_count == get_core_count() || !node.is_participant()) co_return;
+    cluster::StartProgress& progress = context_.get_cluster().get_start_progress();
+    if (node.core_count == get_core_count() || !node.is_participant())
+      co_return progress.end_wait();
     const Result<> reported = co_await context_.get_cluster().change_topology(
         cluster::ChangeCoreCount{node.id, get_core_count()});
     if (reported) continue;
-    log_warning("cannot report core_count={} yet: {}", get_core_count(), reported.error().message);
+    std::string reason =
+        fmt::format("cannot report cores={} yet: {}", get_core_count(), reported.error().message);
+    for (const std::string& problem : context_.get_cluster().list_problems()) {
+      reason += "; this node " + problem;
+    }
+    progress.report_wait(std::move(reason));
     co_await sleep_for(kRetryDelay);
   }
 }
@@ -118,40 +125,26 @@ Result<> TopologyService::check_live_nodes_suffice(const cluster::TopologyChange
   return cluster::check_copies_reach_quorum(topology, *version->schema);
 }
 
-// A node that has moved counts as down while it waits for `lost_nodes`, whose removal may need it.
-// It keeps waiting if the removal would be refused even with it.
-Task<> TopologyService::release_starting_nodes(std::vector<NodeId> lost_nodes) {
+// A node that has moved counts as down while it waits for a dead one, whose removal ends that wait.
+Task<std::set<NodeId>> TopologyService::list_starting_nodes() {
   const auto metadata = context_.get_metadata();
-  const auto is_up = [this](NodeId id) { return context_.get_cluster().is_node_up(id); };
   cluster::Transport transport(context_.rpc);
   transport.set_cluster_id(metadata->get_topology().cluster_id);
-  const auto send_request = [&](NodeId id, std::vector<NodeId> nodes) {
-    return transport.call(metadata->get_node(id).get_endpoint(),
-                          cluster::LostNodesRequest{std::move(nodes)}, kLostNodesRequestTimeout);
-  };
   std::set<NodeId> starting_nodes;
   const auto probe_node = [&](NodeId id) -> Task<> {
-    if (co_await send_request(id, {})) starting_nodes.insert(id);
+    if (co_await transport.call(metadata->get_node(id).get_endpoint(),
+                                cluster::FeatureLevelRequest(), kProbeTimeout)) {
+      starting_nodes.insert(id);
+    }
   };
   WaitGroup probes;
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
-    if (node.is_participant() && !is_up(node.id) && std::ranges::count(lost_nodes, node.id) == 0) {
+    if (node.is_participant() && !context_.get_cluster().is_node_up(node.id)) {
       probes.spawn(probe_node(node.id));
     }
   }
   co_await probes.wait();
-  if (!check_live_nodes_suffice(cluster::RemoveNodes{lost_nodes}, starting_nodes) ||
-      !co_await context_.get_cluster().check_removal({lost_nodes})) {
-    co_return;
-  }
-  const auto release_node = [&](NodeId id) -> Task<> {
-    const MonotonicTime deadline = get_monotonic_time() + kNodeStartTimeout;
-    if (!co_await send_request(id, lost_nodes)) co_return;
-    while (!is_up(id) && get_monotonic_time() < deadline) co_await sleep_for(kRetryDelay);
-  };
-  WaitGroup releases;
-  for (const NodeId id : starting_nodes) releases.spawn(release_node(id));
-  co_await releases.wait();
+  co_return starting_nodes;
 }
 
 Task<Result<>> TopologyService::execute_change(cluster::TopologyChange change,
@@ -159,10 +152,11 @@ Task<Result<>> TopologyService::execute_change(cluster::TopologyChange change,
   const std::vector<NodeId> departing_nodes = list_departing_nodes(change);
   if (!departing_nodes.empty()) {
     co_await wait_for_cleanup();
+    std::set<NodeId> starting_nodes;
     if (std::holds_alternative<cluster::RemoveNodes>(change) && !check_live_nodes_suffice(change)) {
-      co_await release_starting_nodes(departing_nodes);
+      starting_nodes = co_await list_starting_nodes();
     }
-    CO_RETURN_IF_ERROR(check_live_nodes_suffice(change));
+    CO_RETURN_IF_ERROR(check_live_nodes_suffice(change, starting_nodes));
   }
   CO_RETURN_IF_ERROR(co_await context_.get_cluster().change_topology(change));
   const auto get_start_epoch = [this]() -> std::optional<cluster::Epoch> {

@@ -45,7 +45,7 @@ class TopologyService {
   Task<> report_core_count();
   Task<> run_resumption_loop();
   Task<> wait_for_cleanup();
-  Task<> release_starting_nodes(std::vector<NodeId> lost_nodes);
+  Task<std::set<NodeId>> list_starting_nodes();
   Result<> check_live_nodes_suffice(const cluster::TopologyChange& change,
                                     const std::set<NodeId>& starting_nodes = {}) const;
 

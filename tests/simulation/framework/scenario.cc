@@ -64,6 +64,7 @@ class Scenario {
   Result<> retry_until_success(std::string_view goal, const std::function<Result<>()>& attempt) {
     const Duration deadline = simulation_.get_elapsed_time() + kRecoveryTimeout;
     for (Duration interval = 20ms;; interval = std::min(2 * interval, 8 * kRetryInterval)) {
+      cluster_.confirm_disks_beside_lost_voters();
       const Result<> result = attempt();
       RETURN_IF_ERROR(get_verdict());
       if (result) return {};

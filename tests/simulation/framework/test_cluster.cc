@@ -1,5 +1,7 @@
 #include "simulation/framework/test_cluster.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <numeric>
 #include <ranges>
@@ -159,6 +161,7 @@ void TestCluster::start_node(size_t index) {
   Member& member = members_[index];
   if (member.machine->is_running() || member.is_retired) return;
   member.node = nullptr;
+  member.cluster_problems->clear();
   member.is_terminating = false;
   member.start_time = simulation_.get_elapsed_time();
   // No cluster exists at the first start of the lowest seed, so tests need not wait for one.
@@ -220,6 +223,45 @@ void TestCluster::confirm_disks_beside_lost_nodes() {
 void TestCluster::terminate_node(size_t index) {
   members_[index].is_terminating = true;
   get_machine(index).send_termination_signal();
+}
+
+void TestCluster::confirm_disks_beside_lost_voters() {
+  std::vector<size_t> lost_nodes;
+  std::map<size_t, std::string> problems_by_node;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    const Member& member = members_[index];
+    bool is_lost = member.is_retired;
+    if (member.machine->is_running() && member.node != nullptr && member.first_core->cluster) {
+      cluster::ClusterService& service = *member.first_core->cluster;
+      is_lost = service.get_known_topology() == nullptr;
+      if (is_lost) {
+        is_lost = service.get_start_progress().get_wait_reason().contains("to become a member");
+      } else {
+        member.machine->spawn_task([&service, problems = member.cluster_problems]() -> Task<> {
+          *problems = fmt::format("{} {}", fmt::join(service.list_problems(), " "),
+                                  service.get_start_progress().get_wait_reason());
+          co_return;
+        });
+        problems_by_node[index] = *member.cluster_problems;
+        is_lost = problems_by_node[index].contains("has lost its Raft state");
+      }
+    }
+    if (is_lost) lost_nodes.push_back(index);
+  }
+  for (const auto& [index, problems] : problems_by_node) {
+    if (!problems.contains("confirm-disks")) continue;
+    const auto is_lost_and_awaited = [&](const cluster::NodeInfo& node) {
+      return problems.contains(format_socket_address(node.address)) &&
+             std::ranges::any_of(lost_nodes, [&](size_t lost) { return is_same_node(node, lost); });
+    };
+    const auto topology = members_[index].first_core->cluster->get_known_topology();
+    if (std::ranges::none_of(topology->nodes, is_lost_and_awaited)) continue;
+    log_info("confirming the Raft state of node{}", index);
+    get_machine(index).spawn_task([core = members_[index].first_core]() -> Task<> {
+      core->cluster->confirm_disk();
+      co_return;
+    });
+  }
 }
 
 void TestCluster::reset_internode_connections(size_t index) {

@@ -55,6 +55,8 @@ class TestCluster {
   void confirm_disks_beside_lost_nodes();
   // Sends SIGTERM.
   void terminate_node(size_t index);
+  // Ends the waits of restarted voters for a Raft state that is lost, as an operator would.
+  void confirm_disks_beside_lost_voters();
   void reset_internode_connections(size_t index);
   // Blocks the links between one node and all others, including those that are added later.
   void isolate_node(size_t index);
@@ -98,6 +100,8 @@ class TestCluster {
     const server::CoreServices* first_core = nullptr;
     std::optional<size_t> replaced_node;
     bool is_retired = false;
+    // As of the last confirm_disks_beside_lost_voters().
+    std::shared_ptr<std::string> cluster_problems = std::make_shared<std::string>();
     bool is_terminating = false;
     std::optional<Uuid> host_id{};
     Duration start_time{};

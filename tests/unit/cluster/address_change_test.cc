@@ -146,7 +146,7 @@ TEST_F(AddressChangeTest, CopyOfADrainedNodeWaitsForAnUnreachablePeer) {
   EXPECT_OK(cluster.wait_for_start(copy));
 }
 
-TEST_F(AddressChangeTest, RemovalOfADeadNodeEndsTheWaitOfAMovedVoter) {
+TEST_F(AddressChangeTest, MovedVoterNeedsAConfirmationToVoteForARemoval) {
   const TopologyChange removal = RemoveNodes{{cluster.nodes[0].get_id()}};
   cluster.nodes[0].machine->cut_power();
   move_node(node);
@@ -154,9 +154,14 @@ TEST_F(AddressChangeTest, RemovalOfADeadNodeEndsTheWaitOfAMovedVoter) {
   cluster.simulation.run_for(20s);
   ASSERT_FALSE(node.start_result);
   TestNode& survivor = cluster.nodes[1];
-  EXPECT_OK(cluster.simulation.run_task(
-      *survivor.machine, [&] { return survivor.services[0]->change_topology(removal); }));
+  const auto remove_node = [&] {
+    return cluster.simulation.run_task(
+        *survivor.machine, [&] { return survivor.services[0]->change_topology(removal); });
+  };
+  ASSERT_EQ(get_error_code(remove_node()), ErrorCode::unavailable);
+  ASSERT_TRUE(cluster.confirm_disk(node));
   EXPECT_OK(cluster.wait_for_start(node));
+  EXPECT_OK(remove_node());
 }
 
 // A copy waits for a member that is cut off with the original, and whose removal is interrupted.
@@ -209,14 +214,6 @@ TEST_F(InterruptedFenceTest, CopyWaitsAfterARestart) {
   expect_only_original_to_have_quorum();
 }
 
-TEST_F(InterruptedFenceTest, RepeatedRemovalEndsTheWait) {
-  for (TestNode* isolated : {&unreachable, &node}) isolated->machine->cut_power();
-  ASSERT_OK(cluster.simulation.run_task(
-      *survivor.machine, [&] { return survivor.services[0]->change_topology(removal); }));
-  ASSERT_OK(cluster.wait_for_start(*copy));
-  EXPECT_OK(cluster.change_schema(*copy, make_keyspace("later")));
-}
-
 TEST_F(InterruptedFenceTest, ReturnOfTheMemberEndsTheWait) {
   ASSERT_OK(cluster.change_schema(node, make_keyspace("original")));
   node.machine->cut_power();
@@ -227,7 +224,7 @@ TEST_F(InterruptedFenceTest, ReturnOfTheMemberEndsTheWait) {
 
 TEST_F(InterruptedFenceTest, OperatorEndsTheWait) {
   for (TestNode* isolated : {&unreachable, &node}) isolated->machine->cut_power();
-  ASSERT_TRUE(copy->services[0]->get_start_progress().force_takeover());
+  for (TestNode* waiting : {copy, &survivor}) ASSERT_TRUE(cluster.confirm_disk(*waiting));
   ASSERT_OK(cluster.wait_for_start(*copy));
   EXPECT_OK(cluster.simulation.run_task(
       *copy->machine, [&] { return copy->services[0]->change_topology(removal); }));
@@ -239,6 +236,8 @@ TEST_F(AddressChangeTest, AllNodesCrashAndMoveWhileOneLosesItsDisk) {
   node.options.host_id = node.get_metadata().get_local_node().host_id;
   for (TestNode& moved_node : cluster.nodes) move_node(moved_node);
   node.machine->get_disk().wipe_contents();
+  ASSERT_FALSE(cluster.start_all_nodes());
+  for (const size_t index : {0, 1}) EXPECT_TRUE(cluster.confirm_disk(cluster.nodes[index]));
   expect_known_addresses();
 }
 

@@ -82,6 +82,7 @@ TEST(FormationTest, FirstSeedWithEmptyDiskRejoinsAndNeverFounds) {
   cluster.simulation.run_for(30s);
   EXPECT_FALSE(founder.start_result);
 
+  for (TestNode& node : cluster.nodes) node.options.assume_no_disk_rollback = true;
   ASSERT_TRUE(cluster.start_all_nodes());
   const NodeInfo& returned = founder.get_metadata().get_local_node();
   EXPECT_EQ(get_cluster_id(founder), cluster_id);

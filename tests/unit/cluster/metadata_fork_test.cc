@@ -43,6 +43,7 @@ class MetadataForkTest : public testing::Test {
   void roll_back_beside_isolated_voter() {
     cluster.simulation.isolate_machine(*nodes[2].machine);
     if (!nodes[0].machine->is_running()) {
+      nodes[0].options.assume_no_disk_rollback = true;
       restart_nodes({0});
       cluster.simulation.run_for(5s);
     }
@@ -53,7 +54,7 @@ class MetadataForkTest : public testing::Test {
     restart_nodes({1});
   }
 
-  // Node 2 cannot tell that node 0 returned while it was cut off, so it vouches for node 1.
+  // Node 2 cannot tell that node 0 returned while it was cut off.
   void roll_back_after_unobserved_return() {
     nodes[0].machine->cut_power();
     cluster.simulation.run_for(10s);
@@ -65,6 +66,13 @@ class MetadataForkTest : public testing::Test {
                                        [&]() -> Task<std::vector<std::string>> {
                                          co_return nodes[index].services[0]->list_problems();
                                        });
+  }
+
+  // Returns whether each of the nodes was waiting.
+  bool confirm_disks(const std::vector<size_t>& indexes) {
+    bool were_waiting = true;
+    for (const size_t index : indexes) were_waiting &= cluster.confirm_disk(nodes[index]);
+    return were_waiting;
   }
 
   Result<> change_topology(size_t index, const TopologyChange& change) {
@@ -132,41 +140,74 @@ TEST_F(MetadataForkTest, FounderWithoutMetadataRestartsBesideADeadVoter) {
     nodes[0].machine->cut_power();
     nodes[0].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
     cluster.simulation.run_for(outage_seconds * 1s);
-    restart_nodes({0});
+    TestCluster::start_node(nodes[0]);
+    cluster.simulation.run_for(5s);
+    confirm_disks({0});
+    ASSERT_OK(cluster.wait_for_start(nodes[0]));
     EXPECT_OK(create_keyspace(0, fmt::format("keyspace{}", outage_seconds)));
   }
 }
 
-TEST_F(MetadataForkTest, KnownIssueNoNodeStartsIfAllLostTheirMetadata) {
+TEST_F(MetadataForkTest, AllNodesRestoreTheirMetadataFromTheLog) {
+  ASSERT_OK(create_keyspace(0, "first"));
   for (TestNode& node : nodes) {
     node.machine->cut_power();
     node.machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
   }
-  for (TestNode& node : nodes) TestCluster::start_node(node);
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(cluster.wait_for_start(nodes[0])), "did not start");
+  expect_one_log_with_keyspace("first");
 }
 
-TEST_F(MetadataForkTest, VotersRestartInTurnBesideADeadOne) {
+TEST_F(MetadataForkTest, ConfirmationEndsTheWaitOfOneBoot) {
+  nodes[0].machine->cut_power();
+  for (const char* keyspace : {"first", "second"}) {
+    restart_nodes({1});
+    ASSERT_EQ(get_error_code(create_keyspace(1, keyspace)), ErrorCode::unavailable);
+    EXPECT_THAT(list_problems(1), Contains(HasSubstr("run confirm-disks")));
+    EXPECT_TRUE(confirm_disks({1}));
+    EXPECT_OK(create_keyspace(1, keyspace));
+  }
+}
+
+TEST_F(MetadataForkTest, VotersThatAssumeNoRollbackRebootInTurnBesideADeadOne) {
   nodes[0].machine->cut_power();
   for (const size_t index : {1, 2}) {
+    nodes[index].options.assume_no_disk_rollback = true;
     restart_nodes({index});
     EXPECT_OK(create_keyspace(index, fmt::format("keyspace{}", index)));
   }
 }
 
-TEST_F(MetadataForkTest, RestartedVotersDoNotWaitForALostDisk) {
+TEST_F(MetadataForkTest, RebootedVotersAdmitAnEmptyOneAfterAConfirmation) {
   ASSERT_OK(create_keyspace(0, "first"));
   for (TestNode& node : nodes) node.machine->cut_power();
   nodes[0].machine->get_disk().wipe_contents();
+  for (TestNode& node : nodes) TestCluster::start_node(node);
+  ASSERT_EQ(get_error_code(cluster.wait_for_start(nodes[0])), ErrorCode::timeout);
+  EXPECT_THAT(nodes[0].services[0]->get_start_progress().get_wait_reason(),
+              HasSubstr("waits for the Raft state of 10.0.0.1:7000"));
+  EXPECT_TRUE(confirm_disks({1, 2}));
   expect_one_log_with_keyspace("first");
 }
 
-TEST_F(MetadataForkTest, RestartedVotersDoNotWaitForANodeThatIsRemoved) {
+TEST_F(MetadataForkTest, RebootedVotersRemoveADeadOneAfterAConfirmation) {
   const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
   for (TestNode& node : nodes) node.machine->cut_power();
   restart_nodes({1, 2});
-  cluster.simulation.run_for(2s);
+  const Result<> refusal = change_topology(1, removal);
+  ASSERT_EQ(get_error_code(refusal), ErrorCode::unavailable);
+  EXPECT_THAT(refusal.error().message, HasSubstr("run confirm-disks first"));
+  EXPECT_TRUE(confirm_disks({1, 2}));
   EXPECT_OK(change_topology(1, removal));
+}
+
+// Node 1 takes a new id before node 2 can ask it.
+TEST_F(MetadataForkTest, RolledBackVoterStaysAWitnessOfTheOthers) {
+  commit_and_roll_back();
+  for (TestNode& node : nodes) node.machine->cut_power();
+  restart_nodes({0, 1});
+  cluster.simulation.run_for(5s);
+  restart_nodes({1});
+  expect_one_log_with_keyspace("acknowledged");
 }
 
 TEST_F(MetadataForkTest, IsolatedVoterVerifiesNoRolledBackOne) {
@@ -189,157 +230,12 @@ TEST_F(MetadataForkTest, PausedVoterVerifiesNoRolledBackOne) {
   expect_one_log_with_keyspace("acknowledged");
 }
 
-TEST_F(MetadataForkTest, VoterReturnsFromALongOutageBesideADeadOne) {
-  for (const size_t index : {0, 1}) {
-    nodes[index].machine->cut_power();
-    cluster.simulation.run_for(10s);
-  }
-  restart_nodes({1});
-  EXPECT_OK(create_keyspace(1, "first"));
-}
-
-TEST_F(MetadataForkTest, RemovalReleasesAVoterThatFailedTogetherWithTheRemovedOne) {
-  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
-  for (const size_t index : {0, 1}) nodes[index].machine->cut_power();
-  cluster.simulation.run_for(10s);
-  restart_nodes({1});
-  EXPECT_OK(change_topology(2, removal));
-}
-
-TEST_F(MetadataForkTest, RefusedRemovalReleasesNoRolledBackVoter) {
-  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
-  ASSERT_OK(create_keyspace(0, "first"));
-  ASSERT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
-  nodes[2].machine->cut_power();
-  commit_and_roll_back();
-  nodes[0].machine->cut_power();
-  restart_nodes({1, 2});
-  const Result<> outcome = change_topology(2, removal);
-  ASSERT_FALSE(outcome);
-  EXPECT_THAT(outcome.error().message, HasSubstr("keyspace first"));
-  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
-  expect_one_log_with_keyspace("acknowledged");
-}
-
-// Node 0 is down during the cleanup of a transition. Node 1 is rolled back, and waits for it.
-class CleanupForkTest : public MetadataForkTest {
- protected:
-  void SetUp() override {
-    MetadataForkTest::SetUp();
-    removal = {{nodes[0].get_id()}};
-    ASSERT_OK(cluster.change_schema(nodes[0], make_keyspace("first", 3)));
-    ASSERT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
-    ASSERT_OK(cluster.change_schema(
-        nodes[0], AlterKeyspace{"first", ReplicationSettings{.replication_factor = 2}}));
-    while (nodes[0].get_metadata().get_topology().is_moving_data()) {
-      const Epoch stage_epoch = nodes[0].get_metadata().get_topology().transition->stage_epoch;
-      ASSERT_OK(change_topology(0, AdvanceTransition{stage_epoch}));
-    }
-    cluster.simulation.run_for(5s);
-    ASSERT_TRUE(nodes[2].get_metadata().get_topology().transition);
-    nodes[2].machine->cut_power();
-    commit_and_roll_back();
-    nodes[0].machine->cut_power();
-    restart_nodes({1, 2});
-  }
-
-  RemoveNodes removal;
-};
-
-TEST_F(CleanupForkTest, RemovalThatConflictsReleasesNoRolledBackVoter) {
-  ASSERT_EQ(get_error_code(change_topology(2, removal)), ErrorCode::conflict);
-  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
-  expect_one_log_with_keyspace("acknowledged");
-}
-
-TEST_F(CleanupForkTest, ReplacementThatConflictsReleasesNoRolledBackVoter) {
-  TestNode& replacement = cluster.add_node();
-  replacement.options.replaced_address = nodes[0].get_address();
-  replacement.options.rack = "other";
-  TestCluster::start_node(replacement);
-  cluster.simulation.run_for(20s);
-  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
-}
-
-TEST_F(CleanupForkTest, RecoveryEndsTheWaitAfterARemovalThatConflicts) {
-  const Result<> outcome = change_topology(2, removal);
-  ASSERT_FALSE(outcome);
-  EXPECT_THAT(outcome.error().message, HasSubstr("run recover-metadata-quorum"));
-  ASSERT_OK(recover_quorum(2, {removal.nodes[0]}));
-  EXPECT_OK(create_keyspace(1, "recovered"));
-}
-
-// The table forbids the removal. It is only in the log of node 1, which has not seen its commit.
-TEST_F(MetadataForkTest, RemovalThatAnUnappliedEntryForbidsReleasesNoVoter) {
-  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
-  ASSERT_EQ(cluster.get_consensus_status(nodes[0]).leader, nodes[0].get_id());
-  ASSERT_OK(create_keyspace(0, "first"));
-  cluster.simulation.run_for(1s);
-  nodes[2].machine->cut_power();
-  // The barrier returns after 100 ms, and the acknowledgement of the entry after 200 ms.
-  cluster.simulation.set_link_delay(*nodes[1].machine, *nodes[0].machine, 100ms);
-  nodes[0].machine->spawn_task([&]() -> Task<> {
-    std::ignore = co_await nodes[0].services[0]->change_schema(make_table("first", "users"));
-  });
-  cluster.simulation.run_for(170ms);
-  for (const size_t index : {0, 1}) nodes[index].machine->cut_power();
-  restart_nodes({1, 2});
-  ASSERT_EQ(nodes[1].get_metadata().get_schema().find_table("first", "users"), nullptr);
-  ASSERT_EQ(get_error_code(change_topology(2, removal)), ErrorCode::invalid_argument);
-  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
-}
-
-TEST_F(MetadataForkTest, RemovalWithoutAMajorityReleasesNoRolledBackVoter) {
-  const TopologyChange removal = RemoveNodes{{nodes[0].get_id()}};
-  nodes[2].machine->cut_power();
-  commit_and_roll_back();
-  nodes[0].machine->cut_power();
-  restart_nodes({1});
-  ASSERT_EQ(get_error_code(change_topology(1, removal)), ErrorCode::unavailable);
-  restart_nodes({2});
-  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
-  expect_one_log_with_keyspace("acknowledged");
-}
-
-TEST_F(MetadataForkTest, NewNodeAtTheAddressOfASoleReplicaReleasesNoRolledBackVoter) {
-  ASSERT_OK(cluster.change_schema(nodes[0], make_keyspace("first", 1)));
-  ASSERT_OK(cluster.change_schema(nodes[0], make_table("first", "users")));
-  nodes[2].machine->cut_power();
-  commit_and_roll_back();
-  nodes[0].machine->cut_power();
-  nodes[0].machine->get_disk().wipe_contents();
-  restart_nodes({1, 2});
-  TestCluster::start_node(nodes[0]);
-  cluster.simulation.run_for(20s);
-  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
-  ASSERT_TRUE(nodes[0].services[0]->get_start_progress().force_takeover());
-  EXPECT_OK(cluster.wait_for_start(nodes[0]));
-}
-
-TEST_F(MetadataForkTest, RefusedReplacementReleasesNoRolledBackVoter) {
-  nodes[2].machine->cut_power();
-  commit_and_roll_back();
-  nodes[0].machine->cut_power();
-  restart_nodes({1, 2});
-  TestNode& replacement = cluster.add_node();
-  replacement.options.replaced_address = nodes[0].get_address();
-  replacement.options.rack = "other";
-  TestCluster::start_node(replacement);
-  cluster.simulation.run_for(20s);
-  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
-  EXPECT_THAT(replacement.services[0]->get_start_progress().get_wait_reason(),
-              HasSubstr("in another datacenter or rack"));
-}
-
 // Nodes 1 and 2 wait for node 0, which alone has the keyspace "acknowledged".
-class InterruptedRemovalTest : public MetadataForkTest {
+class AwaitedVoterTest : public MetadataForkTest {
  protected:
   void SetUp() override {
     MetadataForkTest::SetUp();
     dead_node = nodes[0].get_id();
-    removal = RemoveNodes{{dead_node}};
-    ASSERT_OK(create_keyspace(0, "first"));
-    cluster.simulation.run_for(1s);
     nodes[2].machine->cut_power();
     commit_and_roll_back();
     nodes[0].machine->cut_power();
@@ -347,282 +243,66 @@ class InterruptedRemovalTest : public MetadataForkTest {
     cluster.simulation.run_for(5s);
   }
 
-  // Returns after the check of the removal, and before any election.
-  void start_removal() {
-    nodes[2].machine->spawn_task([&]() -> Task<> {
-      removal_result = co_await nodes[2].services[0]->change_topology(removal);
-    });
-    cluster.simulation.run_for(500ms);
-  }
-
-  TestNode& start_replacement() {
-    TestNode& replacement = cluster.add_node();
-    replacement.options.replaced_address = nodes[0].get_address();
-    replacement.options.seeds = {nodes[1].get_address()};
-    TestCluster::start_node(replacement);
-    return replacement;
-  }
-
-  TestNode& start_successor() {
-    TestNode& successor = cluster.add_node();
-    successor.options.host_id = nodes[1].get_metadata().get_node(dead_node).host_id;
-    successor.options.seeds = {nodes[1].get_address()};
-    TestCluster::start_node(successor);
-    return successor;
-  }
-
-  bool wait_for_join_attempt(const TestNode& node) {
-    return cluster.wait_until(
-        [&] {
-          return !node.services.empty() &&
-                 node.services[0]->get_start_progress().get_wait_reason().contains(
-                     "no metadata leader");
-        },
-        30s);
-  }
-
-  std::string read_raft_files() {
-    const std::string path = fmt::format("{}/raft", TestCluster::kDirectory);
-    return std::string(*nodes[1].machine->get_disk().read_file(path)) +
-           std::string(*nodes[2].machine->get_disk().read_file(path));
-  }
-
-  bool is_removed() const { return !nodes[1].get_metadata().get_node(dead_node).is_participant(); }
-
-  void expect_no_commit_without_removal() {
-    const Result<> creation = create_keyspace(1, "fork");
-    EXPECT_EQ(creation.has_value(), is_removed());
+  void expect_join_to_end_no_wait(TestNode& node) {
+    node.options.seeds = {nodes[1].get_address()};
+    TestCluster::start_node(node);
+    EXPECT_EQ(get_error_code(cluster.wait_for_start(node)), ErrorCode::timeout);
+    EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+    node.machine->cut_power();
+    nodes.pop_back();
+    expect_one_log_with_keyspace("acknowledged");
   }
 
   NodeId dead_node = 0;
-  TopologyChange removal;
-  std::optional<Result<>> removal_result;
 };
 
-TEST_F(InterruptedRemovalTest, TimeoutAfterTheCheckReleasesNoVoter) {
-  start_removal();
-  nodes[1].machine->cut_power();
-  ASSERT_TRUE(cluster.wait_until([&] { return removal_result.has_value(); }, 30s));
-  EXPECT_EQ(get_error_code(*removal_result), ErrorCode::timeout);
-  restart_nodes({1});
-  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
-  EXPECT_THAT(list_problems(2), Contains(HasSubstr("until it hears from 10.0.0.1:7000")));
-  expect_one_log_with_keyspace("acknowledged");
-}
-
-TEST_F(InterruptedRemovalTest, PartitionAfterTheCheckReleasesNoVoter) {
-  start_removal();
-  cluster.simulation.isolate_machine(*nodes[1].machine);
-  ASSERT_TRUE(cluster.wait_until([&] { return removal_result.has_value(); }, 30s));
-  ASSERT_FALSE(*removal_result);
-  cluster.simulation.run_for(1s);
-  cluster.simulation.heal_network();
+TEST_F(AwaitedVoterTest, RemovalEndsNoWait) {
+  EXPECT_EQ(get_error_code(change_topology(2, RemoveNodes{{dead_node}})), ErrorCode::unavailable);
   EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
   expect_one_log_with_keyspace("acknowledged");
 }
 
-TEST_F(InterruptedRemovalTest, RepeatedRemovalSucceeds) {
-  start_removal();
-  nodes[1].machine->cut_power();
-  ASSERT_TRUE(cluster.wait_until([&] { return removal_result.has_value(); }, 30s));
-  restart_nodes({1});
-  ASSERT_OK(change_topology(2, removal));
-  for (const size_t index : {1, 2}) {
-    ASSERT_TRUE(cluster.wait_until(
-        [&] { return list_problems(1).empty() && list_problems(2).empty(); }, 30s));
-    restart_nodes({index});
-    EXPECT_OK(create_keyspace(index, fmt::format("keyspace{}", index)));
-  }
+TEST_F(AwaitedVoterTest, ReplacementEndsNoWait) {
+  TestNode& replacement = cluster.add_node();
+  replacement.options.replaced_address = nodes[0].get_address();
+  expect_join_to_end_no_wait(replacement);
 }
 
-// The table would forbid the removal.
-TEST_F(InterruptedRemovalTest, ConcurrentChangeDoesNotPrecedeTheRemoval) {
-  start_removal();
-  for (const size_t index : {1, 2}) {
-    cluster.simulation.set_link_delay(*nodes[index].machine, *nodes[3 - index].machine, 60ms);
-  }
-  ASSERT_OK(cluster.change_schema(nodes[1], make_table("first", "users")));
-  ASSERT_TRUE(cluster.wait_until([&] { return removal_result.has_value(); }, 30s));
-  EXPECT_OK(*removal_result);
-  EXPECT_TRUE(is_removed());
+TEST_F(AwaitedVoterTest, EmptySuccessorEndsNoWait) {
+  TestNode& successor = cluster.add_node();
+  successor.options.host_id = nodes[1].get_metadata().get_node(dead_node).host_id;
+  expect_join_to_end_no_wait(successor);
 }
 
-TEST_F(InterruptedRemovalTest, FirstCommitIncludesTheRemoval) {
-  const Epoch epoch = nodes[1].get_metadata().get_epoch();
-  start_removal();
-  cluster.simulation.set_link_delay(*nodes[1].machine, *nodes[2].machine, 60ms);
-  ASSERT_TRUE(cluster.simulation.run_until(
-      [&] { return nodes[1].get_metadata().get_epoch() > epoch; }, 30s));
-  EXPECT_TRUE(is_removed());
+TEST_F(AwaitedVoterTest, QuorumRecoveryEndsTheWait) {
+  ASSERT_OK(recover_quorum(2, {dead_node}));
+  EXPECT_OK(create_keyspace(1, "recovered"));
+  EXPECT_TRUE(cluster.wait_until([&] { return list_problems(1).empty(); }, 30s));
 }
 
-TEST_F(InterruptedRemovalTest, ReplacementEndsTheWait) {
-  ASSERT_OK(cluster.wait_for_start(start_replacement()));
-  EXPECT_OK(create_keyspace(1, "later"));
-  EXPECT_TRUE(is_removed());
-}
-
-TEST_F(InterruptedRemovalTest, ReplacementThatStopsAfterItsCheckForksNoLog) {
-  TestNode& replacement = start_replacement();
-  ASSERT_TRUE(wait_for_join_attempt(replacement));
-  replacement.machine->cut_power();
-  expect_no_commit_without_removal();
-}
-
-TEST_F(InterruptedRemovalTest, ReplacementThatOnlyOneVoterAcceptsForksNoLog) {
-  TestNode& replacement = start_replacement();
-  cluster.simulation.partition_machines(*replacement.machine, *nodes[2].machine);
-  cluster.simulation.run_for(1s);
-  replacement.machine->cut_power();
-  expect_no_commit_without_removal();
-}
-
-// A fault interrupts the removal after this many changes of the Raft files of nodes 1 and 2.
-class InterruptedElectionTest : public InterruptedRemovalTest,
-                                public testing::WithParamInterface<int> {
- protected:
-  void SetUp() override {
-    InterruptedRemovalTest::SetUp();
-    start_removal();
-    for (int count = 0; count < GetParam(); ++count) {
-      const std::string contents = read_raft_files();
-      ASSERT_TRUE(cluster.simulation.run_until(
-          [&] { return is_removed() || read_raft_files() != contents; }, 30s));
-    }
-  }
-};
-
-TEST_P(InterruptedElectionTest, RestartKeepsTheChangeOrRemovesItsHolder) {
-  for (const size_t index : {1, 2}) nodes[index].machine->kill_process();
-  restart_nodes({1, 2});
-  expect_no_commit_without_removal();
-  if (!is_removed()) expect_one_log_with_keyspace("acknowledged");
-}
-
-// A voter that has stored the first removal refuses the second.
-TEST_P(InterruptedElectionTest, OneOfTwoRemovalsTakesEffectAfterARestart) {
-  for (const size_t index : {1, 2}) nodes[index].machine->kill_process();
-  restart_nodes({1, 2});
-  std::ignore = change_topology(2, removal);
-  EXPECT_OK(create_keyspace(1, "later"));
-  EXPECT_TRUE(is_removed());
-}
-
-TEST_P(InterruptedElectionTest, VotesNeitherImitateNorHideARollback) {
-  const auto get_incarnation = [&](size_t index) {
-    return nodes[index].get_metadata().get_local_node().incarnation;
-  };
-  const uint64_t rolled_back_incarnation = get_incarnation(1);
-  const uint64_t intact_incarnation = get_incarnation(2);
-  cluster.simulation.isolate_machine(*nodes[1].machine);
-  cluster.simulation.run_for(10s);
-  cluster.simulation.heal_network();
-  expect_no_commit_without_removal();
-  if (!is_removed()) restart_nodes({0});
-  cluster.simulation.run_for(15s);
-  ASSERT_OK(create_keyspace(2, "later"));
-  EXPECT_EQ(get_incarnation(2), intact_incarnation);
-  EXPECT_EQ(get_incarnation(1) == rolled_back_incarnation, is_removed());
-  EXPECT_EQ(nodes[2].get_metadata().get_schema().find_keyspace("acknowledged") == nullptr,
-            is_removed());
-}
-
-INSTANTIATE_TEST_SUITE_P(SaveCounts, InterruptedElectionTest, testing::Range(1, 9));
-
-TEST_F(InterruptedRemovalTest, SuccessorThatStopsBeforeItsAdmissionReleasesNoVoter) {
-  TestNode& successor = start_successor();
-  ASSERT_TRUE(wait_for_join_attempt(successor));
-  successor.machine->cut_power();
-  EXPECT_EQ(get_error_code(create_keyspace(1, "acknowledged")), ErrorCode::unavailable);
-  EXPECT_THAT(list_problems(1), Contains(HasSubstr("remove or replace them")));
-  successor.options.host_id.reset();
-  expect_one_log_with_keyspace("acknowledged");
-}
-
-TEST_F(InterruptedRemovalTest, SuccessorWithoutAMajorityReleasesNoVoter) {
-  nodes[2].machine->cut_power();
-  TestNode& successor = start_successor();
-  ASSERT_TRUE(wait_for_join_attempt(successor));
-  successor.machine->cut_power();
-  restart_nodes({2});
-  EXPECT_EQ(get_error_code(create_keyspace(1, "acknowledged")), ErrorCode::unavailable);
-  successor.options.host_id.reset();
-  expect_one_log_with_keyspace("acknowledged");
-}
-
-TEST_F(InterruptedRemovalTest, FirstCommitIncludesTheAdmissionOfASuccessor) {
-  const Epoch epoch = nodes[1].get_metadata().get_epoch();
-  TestNode& successor = start_successor();
-  cluster.simulation.set_link_delay(*nodes[1].machine, *nodes[2].machine, 60ms);
-  ASSERT_TRUE(cluster.simulation.run_until(
-      [&] { return nodes[1].get_metadata().get_epoch() > epoch; }, 30s));
-  EXPECT_TRUE(nodes[1].get_metadata().get_node(dead_node).has_rejoined);
-  ASSERT_OK(cluster.wait_for_start(successor));
-  EXPECT_OK(create_keyspace(1, "later"));
-}
-
-// All nodes stop after this many changes of the Raft files of nodes 1 and 2.
-class InterruptedAdmissionTest : public InterruptedRemovalTest,
-                                 public testing::WithParamInterface<int> {};
-
-TEST_P(InterruptedAdmissionTest, SuccessorIsAdmittedAfterARestartOfAllNodes) {
-  TestNode& successor = start_successor();
-  for (int count = 0; count < GetParam(); ++count) {
-    const std::string contents = read_raft_files();
-    ASSERT_TRUE(cluster.simulation.run_until([&] { return read_raft_files() != contents; }, 30s));
-  }
-  for (TestNode* node : {&nodes[1], &nodes[2], &successor}) node->machine->kill_process();
-  restart_nodes({1, 2, 3});
-  EXPECT_EQ(successor.get_id(), dead_node);
-  EXPECT_OK(create_keyspace(3, "later"));
-}
-
-INSTANTIATE_TEST_SUITE_P(SaveCounts, InterruptedAdmissionTest, testing::Range(1, 13));
-
-// A known issue: node 2 starts only with a quorum, although its `raft` file has the change.
-TEST_F(MetadataForkTest, KnownIssueVoterWithoutMetadataEndsTheWait) {
+TEST_F(MetadataForkTest, VoterWithoutMetadataAnswersFromItsRaftFile) {
   nodes[0].machine->cut_power();
   const auto old_disk = nodes[1].machine->get_disk().take_snapshot();
   ASSERT_OK(create_keyspace(2, "acknowledged"));
   for (const size_t index : {1, 2}) nodes[index].machine->cut_power();
   nodes[1].machine->get_disk().restore_snapshot(old_disk);
   nodes[2].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
-  restart_nodes({0, 1, 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
+  expect_one_log_with_keyspace("acknowledged");
 }
 
-// A known issue: the admission has overwritten the acknowledged entry.
-TEST_F(InterruptedRemovalTest, KnownIssueAdmittedSuccessorOverwritesAChange) {
-  ASSERT_OK(cluster.wait_for_start(start_successor()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
-}
-
-// A known issue: the entry that starts the removal has overwritten the acknowledged one.
-TEST_F(InterruptedRemovalTest, KnownIssueCancellationRestoresNoOverwrittenChange) {
-  ASSERT_OK(change_topology(2, removal));
-  const Epoch start_epoch = nodes[2].get_metadata().get_topology().transition->start_epoch;
-  ASSERT_OK(change_topology(2, CancelTransition{start_epoch}));
-  TestCluster::start_node(nodes[0]);
-  cluster.simulation.run_for(15s);
-  const bool has_keyspace =
-      nodes[2].get_metadata().get_schema().find_keyspace("acknowledged") != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_keyspace), "has_keyspace");
-}
-
-TEST_F(MetadataForkTest, StatusRecommendsNoRemovalBesideAnExposedRollback) {
+TEST_F(MetadataForkTest, ExposedRollbackBesideADeadVoterNeedsAQuorumRecovery) {
   ASSERT_EQ(cluster.get_consensus_status(nodes[0]).leader, nodes[0].get_id());
   const NodeId dead_node = nodes[2].get_id();
   nodes[2].machine->cut_power();
   commit_and_roll_back();
   nodes[0].machine->cut_power();
   restart_nodes({0, 1});
-  cluster.simulation.run_for(5s);
-  for (const size_t index : {0, 1}) {
-    EXPECT_THAT(list_problems(index),
-                testing::ElementsAre(testing::AllOf(
-                    HasSubstr("the Raft state of 10.0.0.2:7000 is rolled back or lost"),
-                    HasSubstr("run recover-metadata-quorum"), testing::Not(HasSubstr("remove")))));
-  }
+  confirm_disks({0, 1});
+  cluster.simulation.run_for(20s);
+  EXPECT_EQ(get_error_code(create_keyspace(0, "later")), ErrorCode::unavailable);
+  EXPECT_THAT(list_problems(1),
+              testing::ElementsAre(testing::AllOf(HasSubstr("has lost its Raft state"),
+                                                  HasSubstr("run recover-metadata-quorum"))));
   ASSERT_OK(recover_quorum(0, {dead_node}));
   EXPECT_OK(change_topology(0, RemoveNodes{{dead_node}}));
 }
@@ -644,7 +324,7 @@ class InterruptedPromotionTest : public MetadataForkTest {
   }
 };
 
-TEST_F(InterruptedPromotionTest, RemovalEndsTheWaitWithTheVoteOfTheSuccessor) {
+TEST_F(InterruptedPromotionTest, ConfirmedVotersElectALeaderWithTheVoteOfTheSuccessor) {
   ConsensusStatus status = cluster.get_consensus_status(nodes[0]);
   std::erase(status.voters, status.leader.value());
   ASSERT_EQ(status.voters.size(), 2);
@@ -660,21 +340,23 @@ TEST_F(InterruptedPromotionTest, RemovalEndsTheWaitWithTheVoteOfTheSuccessor) {
   // The answer of the successor must not verify the leader.
   EXPECT_EQ(get_error_code(cluster.change_schema(leader, make_keyspace("fork"))),
             ErrorCode::unavailable);
+  confirm_disks({0, 1, 2, 3});
   EXPECT_OK(cluster.simulation.run_task(
       *leader.machine, [&] { return leader.services[0]->change_topology(removal); }));
   EXPECT_OK(cluster.change_schema(follower, make_keyspace("later")));
 }
 
-// A known issue.
-TEST_F(MetadataForkTest, RollbackAfterAnUnobservedReturnLosesAChange) {
+TEST_F(MetadataForkTest, RollbackAfterAnUnobservedReturnLosesNoChange) {
   roll_back_after_unobserved_return();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(create_keyspace(1, "acknowledged")), "create_keyspace");
+  EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
+  expect_one_log_with_keyspace("acknowledged");
 }
 
 class DivergedNodeTest : public MetadataForkTest, public testing::WithParamInterface<int> {};
 
 TEST_P(DivergedNodeTest, OnlyTheNodeThatDiffersFromTheQuorumStops) {
   roll_back_after_unobserved_return();
+  ASSERT_TRUE(confirm_disks({1}));  // A false assertion.
   for (int number = 0; number < GetParam(); ++number) {
     ASSERT_OK(create_keyspace(1, fmt::format("fork{}", number)));
   }
@@ -715,7 +397,7 @@ TEST_F(FiveVoterForkTest, RolledBackVoterElectsNoLogThatEndsBeforeThatOfAWitness
     cluster.simulation.partition_machines(*nodes[2].machine, *nodes[index].machine);
   }
   restart_nodes({1});
-  cluster.simulation.run_for(5s);
+  cluster.simulation.run_for(1min);
   EXPECT_FALSE(cluster.get_consensus_status(nodes[1]).leader);
   cluster.simulation.heal_network();
   expect_one_log_with_keyspace("acknowledged");
@@ -724,7 +406,7 @@ TEST_F(FiveVoterForkTest, RolledBackVoterElectsNoLogThatEndsBeforeThatOfAWitness
 TEST_F(FiveVoterForkTest, RemovalOfOneOfTwoDownVotersReleasesNoRolledBackOne) {
   const TopologyChange removal = RemoveNodes{{nodes[4].get_id()}};
   roll_back_beside_two_down_voters();
-  EXPECT_EQ(get_error_code(change_topology(3, removal)), ErrorCode::timeout);
+  EXPECT_EQ(get_error_code(change_topology(3, removal)), ErrorCode::unavailable);
   expect_one_log_with_keyspace("acknowledged");
 }
 
@@ -738,44 +420,29 @@ TEST_F(FiveVoterForkTest, LostDiskOfOneOfTwoDownVotersReleasesNoRolledBackOne) {
   expect_one_log_with_keyspace("acknowledged");
 }
 
-TEST_F(FiveVoterForkTest, RestartedVotersAdmitTwoEmptyOnes) {
+TEST_F(FiveVoterForkTest, FourVotersRebootTogetherBesideADeadOne) {
+  for (TestNode& node : nodes) node.machine->cut_power();
+  restart_nodes({1, 2, 3, 4});
+  EXPECT_OK(create_keyspace(1, "first"));
+}
+
+TEST_F(FiveVoterForkTest, ConfirmedVotersAdmitTwoEmptyOnes) {
   ASSERT_OK(create_keyspace(0, "first"));
   for (TestNode& node : nodes) node.machine->cut_power();
   for (const size_t index : {3, 4}) nodes[index].machine->get_disk().wipe_contents();
+  restart_nodes({0, 1, 2});
+  EXPECT_TRUE(confirm_disks({0, 1, 2}));
   expect_one_log_with_keyspace("first");
 }
 
-TEST_F(FiveVoterForkTest, RestartedVotersAdmitAnEmptyOneAndAReplacement) {
+TEST_F(FiveVoterForkTest, ConfirmedVotersAdmitAnEmptyOneAndAReplacement) {
   for (TestNode& node : nodes) node.machine->cut_power();
   nodes[3].machine->get_disk().wipe_contents();
   cluster.add_node().options.replaced_address = nodes[4].get_address();
-  restart_nodes({0, 1, 2, 3, 5});
+  restart_nodes({0, 1, 2});
+  EXPECT_TRUE(confirm_disks({0, 1, 2}));
+  restart_nodes({3, 5});
   EXPECT_OK(create_keyspace(0, "first"));
-}
-
-TEST_F(FiveVoterForkTest, JoinRequestDisplacesNoRemoval) {
-  const TopologyChange removal = RemoveNodes{{nodes[3].get_id(), nodes[4].get_id()}};
-  for (TestNode& node : nodes) node.machine->cut_power();
-  nodes[3].machine->get_disk().wipe_contents();
-  TestCluster::start_node(nodes[3]);
-  restart_nodes({0, 1, 2});
-  EXPECT_OK(change_topology(0, removal));
-}
-
-TEST_F(FiveVoterForkTest, StatusRecommendsNoRemovalBesideAnEmptyVoter) {
-  const NodeId empty_node = nodes[3].get_id();
-  const NodeId dead_node = nodes[4].get_id();
-  for (TestNode& node : nodes) node.machine->cut_power();
-  restart_nodes({0, 1, 2});
-  nodes[3].machine->get_disk().wipe_contents();
-  nodes[3].options.seeds = {nodes[0].get_address()};
-  TestCluster::start_node(nodes[3]);
-  cluster.simulation.run_for(20s);
-  EXPECT_THAT(list_problems(0),
-              Contains(testing::AllOf(HasSubstr("will not return, replace them"),
-                                      HasSubstr("--lost-nodes must also name 10.0.0.4:7000"))));
-  EXPECT_EQ(get_error_code(recover_quorum(0, {dead_node})), ErrorCode::unavailable);
-  EXPECT_OK(recover_quorum(0, {empty_node, dead_node}));
 }
 
 TEST_F(FiveVoterForkTest, RecoveryAdmitsTheReplacementOfOneOfTwoDeadVoters) {
@@ -790,13 +457,13 @@ TEST_F(FiveVoterForkTest, RecoveryAdmitsTheReplacementOfOneOfTwoDeadVoters) {
   EXPECT_OK(cluster.wait_for_start(replacement));
 }
 
-TEST_F(FiveVoterForkTest, RemovalOfBothDeadVotersEndsTheWaitOfTheOthers) {
+TEST_F(FiveVoterForkTest, RemovalOfTwoDeadVotersNeedsAConfirmationOfTheOthers) {
   const TopologyChange removal = RemoveNodes{{nodes[0].get_id(), nodes[1].get_id()}};
   for (TestNode& node : nodes) node.machine->cut_power();
   restart_nodes({2, 3, 4});
   ASSERT_EQ(get_error_code(create_keyspace(2, "first")), ErrorCode::unavailable);
-  EXPECT_THAT(list_problems(3),
-              Contains(HasSubstr("name all of them in one remove-node unless they are a quorum")));
+  ASSERT_EQ(get_error_code(change_topology(3, removal)), ErrorCode::unavailable);
+  EXPECT_TRUE(confirm_disks({2, 3, 4}));
   ASSERT_OK(change_topology(3, removal));
   EXPECT_OK(create_keyspace(2, "first"));
   for (const size_t index : {2, 3, 4}) {
@@ -1097,19 +764,22 @@ TEST_F(FiveVoterForkTest, AtMostOneOfTwoConcurrentRecoveriesSucceeds) {
   expect_one_log_with_keyspace("first");
 }
 
-// A known issue: the majority has the same input as after a restart beside two dead nodes.
+// The majority has the same input as after a restart beside a dead node.
 TEST_F(FiveVoterForkTest, LostMajorityServesUntilItReachesARecoveredNode) {
-  const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[1].get_id(), nodes[2].get_id()};
-  for (const size_t index : {0, 1, 2}) {
+  std::set<NodeId> lost_nodes;
+  for (const size_t index : {0, 1, 2, 3}) {
+    lost_nodes.insert(nodes[index].get_id());
     nodes[index].machine->cut_power();
-    for (const size_t other : {3, 4}) {
-      cluster.simulation.partition_machines(*nodes[index].machine, *nodes[other].machine);
-    }
   }
-  ASSERT_OK(recover_quorum(3, lost_nodes));
-  for (const size_t index : {0, 1, 2}) TestCluster::start_node(nodes[index]);
+  cluster.simulation.isolate_machine(*nodes[4].machine);
+  ASSERT_OK(recover_quorum(4, lost_nodes));
+  restart_nodes({0, 1, 2, 3});
+  ASSERT_OK(create_keyspace(0, "diverged"));
+  cluster.simulation.heal_network();
   cluster.simulation.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(nodes[0].is_serving()), "is_serving");
+  for (const size_t index : {0, 1, 2, 3}) EXPECT_FALSE(nodes[index].machine->is_running());
+  ASSERT_TRUE(nodes[4].is_serving());
+  EXPECT_EQ(nodes[4].get_metadata().get_schema().find_keyspace("diverged"), nullptr);
 }
 
 TEST_F(FiveVoterForkTest, RecoveryOnARemovedNodeStopsNoMember) {

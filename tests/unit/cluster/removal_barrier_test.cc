@@ -104,6 +104,7 @@ TEST_P(RemovalKindTest, StaleQuorumFailsTheStatementAndItsRetriesUntilItReturns)
   expect_timeout(get_removal(), *quorum[1]);
   TestCluster::start_node(get_node(0));
   ASSERT_OK(cluster_->wait_for_start(get_node(0)));
+  cluster_->confirm_disk(get_node(0));
   expect_timeout(get_removal(), *quorum[0]);
   const bool is_creation_valid = std::holds_alternative<DropTable>(get_removal());
   expect_error(make_users_table(), is_creation_valid ? ErrorCode::unavailable : ErrorCode::timeout,

@@ -68,8 +68,8 @@ TEST_F(SuccessorTest, TwoSuccessorsDoNotDisplaceOriginalsThatFormAQuorum) {
 
 TEST_F(SuccessorTest, OperatorEndsTheWaitForADeadReplica) {
   for (const size_t index : {3, 4}) nodes[index].machine->cut_power();
-  expect_start_to_wait(cluster, nodes[5], "accept-data-loss");
-  EXPECT_TRUE(nodes[5].services[0]->get_start_progress().force_takeover());
+  expect_start_to_wait(cluster, nodes[5], "confirm-disks");
+  EXPECT_TRUE(cluster.confirm_disk(nodes[5]));
   EXPECT_OK(cluster.wait_for_start(nodes[5]));
   TestCluster::start_node(nodes[5]);
   EXPECT_OK(cluster.wait_for_start(nodes[5]));
@@ -287,6 +287,7 @@ class MovedSoleSeedTest : public testing::Test {
       nodes[index].machine->kill_process();
       TestCluster::start_node(nodes[index]);
       ASSERT_TRUE(cluster.wait_for_start(nodes[index]));
+      cluster.confirm_disk(nodes[index]);
     }
     expect_start_to_wait(cluster, nodes[3], "set host_id");
   }
@@ -409,8 +410,18 @@ TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
   }
   cluster.simulation.run_for(20s);
   ASSERT_OK(cluster.change_schema(nodes[1], make_keyspace("first")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.change_schema(nodes[0], make_keyspace("second"))),
-                          "change_schema");
+  ASSERT_OK(cluster.change_schema(nodes[0], make_keyspace("second")));
+  // The two logs are never merged.
+  cluster.simulation.heal_network();
+  cluster.simulation.run_for(30s);
+  for (const size_t index : {1, 2}) {
+    if (!nodes[index].machine->is_running()) continue;  // It has learned of its copy.
+    EXPECT_EQ(nodes[index].get_metadata().get_schema().find_keyspace("second"), nullptr);
+  }
+  for (const size_t index : {0, 3, 4}) {
+    ASSERT_TRUE(nodes[index].is_serving());
+    EXPECT_EQ(nodes[index].get_metadata().get_schema().find_keyspace("first"), nullptr);
+  }
 }
 
 }  // namespace

@@ -104,6 +104,12 @@ class TestCluster {
     });
   }
 
+  // Returns whether the node was waiting.
+  bool confirm_disk(TestNode& node) {
+    return simulation.run_task(*node.machine,
+                               [&]() -> Task<bool> { co_return node.services[0]->confirm_disk(); });
+  }
+
   ConsensusStatus get_consensus_status(TestNode& node) {
     return simulation.run_task(*node.machine,
                                [&] { return node.services[0]->get_consensus_status(); });

@@ -11,59 +11,22 @@ namespace {
 
 using BlockedStartTest = SafetyFixture;
 
-TEST_F(BlockedStartTest, KnownIssueNewCoreCountWaitsForADeadVoter) {
+TEST_F(BlockedStartTest, ConfirmationStartsVotersWithANewCoreCountBesideADeadOne) {
   replication_ = {.replication_factor = 2};
   start_cluster({1, 1, 1});
   simulation_.run_for(10s);
-  const NodeId dead_id = get_node_id(2);
-  const auto restart_survivors = [&](uint32_t core_count) {
-    for (const size_t index : {0, 1}) {
-      machines_[index]->cut_power();
-      machines_[index]->set_core_count(core_count);
-    }
-    for (const size_t index : {0, 1}) start_node(index);
-    return simulation_.run_until([&] { return is_serving(0) && is_serving(1); }, 30s);
-  };
-  machines_[2]->cut_power();
-  const bool have_started = restart_survivors(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(have_started), "have_started");
-  ASSERT_TRUE(restart_survivors(1));
-  simulation_.run_for(10s);
-  EXPECT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
-}
-
-TEST_F(BlockedStartTest, KnownIssueUncommittedRemovalCannotBeRepeatedBesideAMovedNode) {
-  constexpr size_t kMoved = 1;
-  replication_ = {.replication_factor = 2};
-  start_cluster({1, 1, 1});
-  simulation_.run_for(10s);
-  const cluster::TopologyChange removal = cluster::RemoveNodes{{get_node_id(2)}};
   for (SimulatedMachine* machine : machines_) machine->cut_power();
-  simulation_.swap_addresses(*machines_[kMoved], simulation_.add_machine());
-  for (const size_t index : {0, 1}) start_node(index);
-  simulation_.run_for(20s);
-  ASSERT_TRUE(is_serving(0));
-  machines_[0]->spawn_task([&]() -> Task<> {
-    std::ignore = co_await first_cores_[0]->topology->execute_change(
-        removal, [](std::string_view /*progress*/) {});
-  });
-  // The first save has the vote, and the second the removal.
-  const auto read_raft_file = [&] {
-    return machines_[kMoved]->get_disk().read_file("/data/metadata/raft");
-  };
-  for (int save_count = 0; save_count < 2; ++save_count) {
-    const auto contents = read_raft_file();
-    ASSERT_TRUE(simulation_.run_until([&] { return read_raft_file() != contents; }, 30s));
+  for (const size_t index : {0, 1}) {
+    machines_[index]->set_core_count(2);
+    start_node(index);
   }
-  machines_[kMoved]->cut_power();
-  simulation_.run_for(1s);
-  start_node(kMoved);
   simulation_.run_for(30s);
-  const Result<> repetition = execute_change(0, removal);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repetition) << repetition.error().message,
-                          "is down, and is needed");
-  ASSERT_TRUE(first_cores_[kMoved]->cluster->get_start_progress().force_takeover());
-  EXPECT_TRUE(simulation_.run_until([&] { return is_serving(kMoved); }, 1min));
+  for (const size_t index : {0, 1}) {
+    EXPECT_THAT(first_cores_[index]->cluster->get_start_progress().get_wait_reason(),
+                testing::HasSubstr("run confirm-disks"));
+    EXPECT_TRUE(run_on_node(index, 0, [](auto& node) { return node.cluster->confirm_disk(); }));
+  }
+  EXPECT_TRUE(simulation_.run_until([&] { return is_serving(0) && is_serving(1); }, 30s));
 }
 
 TEST_F(BlockedStartTest, KnownIssuePullWaitsForAStalledDisk) {

@@ -20,6 +20,7 @@ TEST_F(LateReplayTest, FormerReplicaStoresNoReplayedWrite) {
   // With another core count, the node no longer recognizes the writes as duplicates.
   machines_[kFormerReplica]->cut_power();
   machines_[kFormerReplica]->set_core_count(2);
+  configuration_.assume_no_disk_rollback = true;
   for (const size_t index : {kFormerReplica, kSender}) {
     start_node(index);
     ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(index); }, 2min));

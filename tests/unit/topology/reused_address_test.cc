@@ -1,10 +1,6 @@
 // Topology changes beside nodes that change or reuse an address.
 
-#include <gtest/gtest-spi.h>
-
-#include "cluster/messages.h"
 #include "cluster/start_progress.h"
-#include "cluster/transport.h"
 #include "unit/topology/safety_fixture.h"
 
 namespace widecore::replication {
@@ -42,36 +38,7 @@ TEST_F(ReusedAddressTest, RemovalReleasesAMovedNodeThatWaitsForTheDeadOne) {
   EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
 }
 
-// The request is the first step of a removal whose coordinator then stops.
-TEST_F(ReusedAddressTest, UncommittedRemovalLetsNoMovedNodeServe) {
-  start_cluster({1, 1, 1, 1, 1});
-  write_all_keys(1);
-  simulation_.run_for(10s);
-  const NodeId moved_id = get_node_id(3);
-  const NodeId dead_id = get_node_id(4);
-  for (const size_t index : {3, 4}) stop_node(index);
-  simulation_.swap_addresses(*machines_[3], simulation_.add_machine());
-  start_node(3);
-  simulation_.run_for(20s);
-  const int failure_count = count_failed_reads(0, ConsistencyLevel::quorum, 1);
-  ASSERT_GT(failure_count, 0);
-  ASSERT_OK(run_on_node(0, 0, [&](auto& node) -> Task<Result<std::monostate>> {
-    cluster::Transport transport(*node.rpc);
-    transport.set_cluster_id(get_topology().cluster_id);
-    cluster::LostNodesRequest request;
-    request.nodes.push_back(dead_id);
-    co_return co_await transport.call(get_topology().nodes[moved_id].get_endpoint(), request, 1s);
-  }));
-  simulation_.run_for(20s);
-  EXPECT_FALSE(is_serving(3));
-  EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 1), failure_count);
-  ASSERT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
-  wait_for_recovery(3);
-  EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
-}
-
-// A known issue: only a node that has completed its start accepts remove-node.
-TEST_F(ReusedAddressTest, KnownIssueRemovalNeedsAForcedStartIfAllSurvivorsHaveMoved) {
+TEST_F(ReusedAddressTest, ConfirmationStartsAllSurvivorsAtNewAddresses) {
   start_cluster({1, 1, 1, 1});
   write_all_keys(1);
   simulation_.run_for(10s);
@@ -80,15 +47,16 @@ TEST_F(ReusedAddressTest, KnownIssueRemovalNeedsAForcedStartIfAllSurvivorsHaveMo
   for (const size_t index : {0, 1, 3}) {
     simulation_.swap_addresses(*machines_[index], simulation_.add_machine());
   }
+  configuration_.assume_no_disk_rollback = true;
   for (const size_t index : {0, 1, 3}) start_node(index);
   simulation_.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_serving(0) || is_serving(1) || is_serving(3)),
-                          "is_serving");
-  cluster::StartProgress& progress = first_cores_[0]->cluster->get_start_progress();
-  EXPECT_THAT(progress.get_wait_reason(),
-              testing::HasSubstr("remove them through a node that has completed its start"));
-  ASSERT_TRUE(progress.force_takeover());
-  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(0); }, 1min));
+  for (const size_t index : {0, 1, 3}) {
+    EXPECT_THAT(first_cores_[index]->cluster->get_start_progress().get_wait_reason(),
+                testing::HasSubstr("run confirm-disks"));
+    EXPECT_TRUE(run_on_node(index, 0, [](auto& node) { return node.cluster->confirm_disk(); }));
+  }
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return is_serving(0) && is_serving(1) && is_serving(3); }, 1min));
   ASSERT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
   for (const size_t index : {0, 1, 3}) wait_for_recovery(index);
   EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);

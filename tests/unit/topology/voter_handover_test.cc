@@ -38,11 +38,12 @@ class VoterHandoverTest : public TopologyFixture {
         << describe_transition();
   }
 
-  // Node 0, which leads, loses its disk before it can change the voters again. The restarted voters
-  // wait to hear of that loss, but it has no vote until their quorum readmits it.
+  // Node 0, which leads, loses its disk before it can change the voters again. It has no vote
+  // until the quorum of the restarted voters readmits it.
   void expect_quorum_after_disk_loss(const std::vector<size_t>& remaining_nodes) {
     for (SimulatedMachine* machine : machines_) machine->cut_power();
     machines_[0]->get_disk().wipe_contents();
+    configuration_.assume_no_disk_rollback = true;
     for (const size_t index : remaining_nodes) start_node(index);
     simulation_.run_for(20s);
     const size_t index = remaining_nodes.back();

@@ -248,6 +248,9 @@ TEST_P(HiddenRollbackTest, WitnessThatWasCutOffFromAnUnverifiedNodeVerifiesNoDis
 TEST_F(WitnessTest, WitnessWhoseLogStallsBeforeItsReplayCountsInNoQuorum) {
   for (SimulatedMachine* machine : machines_) machine->cut_power();
   for (const size_t index : {kHolder, kThird}) restart_node(index);
+  for (const size_t index : {kHolder, kThird}) {  // This ends only their wait as voters.
+    run_on_node(index, 0, [](auto& node) { return node.cluster->confirm_disk(); });
+  }
   // The replays start only after the fence of the third node.
   simulation_.partition_machines(*machines_[kRestarted], *machines_[kThird]);
   start_node(kRestarted);
