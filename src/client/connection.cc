@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kStreamCount = 32768;
 constexpr Duration kSendInterval = 300us;
 constexpr size_t kMaxResponseSize = 256_MiB;
+constexpr Duration kClockRefreshInterval = 5min;
 
 }  // namespace
 
@@ -43,21 +44,18 @@ Task<Result<std::shared_ptr<Connection>>> Connection::open(Socket socket,
 
 Task<Result<>> Connection::perform_handshake(const protocol::Credentials& credentials,
                                              MonotonicTime deadline) {
-  ByteBuffer frame;
-  protocol::append_options_frame(frame, 0);
-  CO_ASSIGN_OR_RETURN(Response response, co_await call(frame, deadline));
-  CO_ASSIGN_OR_RETURN(const auto supported, protocol::decode_supported(response.message));
+  CO_ASSIGN_OR_RETURN(const auto supported, co_await fetch_options(deadline));
   sharding_ = supported.sharding.value_or(protocol::ShardingInfo());
   cluster_id_ = supported.cluster_id;
 
-  frame.clear();
+  ByteBuffer frame;
   protocol::append_startup_frame(
       frame, 0,
       {.accepts_rate_limit_error = supported.rate_limit_error_code == protocol::kRateLimitErrorCode,
        .accepts_hot_key_hint = true,
        .accepts_drain_notice = true,
        .driver_name = "widecore"});
-  CO_ASSIGN_OR_RETURN(response, co_await call(frame, deadline));
+  CO_ASSIGN_OR_RETURN(Response response, co_await call(frame, deadline));
   if (response.opcode == protocol::Opcode::authenticate && !credentials.username.empty()) {
     frame.clear();
     protocol::append_auth_response_frame(frame, 0, credentials);
@@ -69,6 +67,28 @@ Task<Result<>> Connection::perform_handshake(const protocol::Credentials& creden
                          format_socket_address(address_));
   }
   co_return {};
+}
+
+Task<Result<protocol::SupportedOptions>> Connection::fetch_options(MonotonicTime deadline) {
+  ByteBuffer frame;
+  protocol::append_options_frame(frame, 0);
+  ServerClock clock;
+  CO_ASSIGN_OR_RETURN(const Response response, co_await call(frame, deadline));
+  CO_ASSIGN_OR_RETURN(const auto supported, protocol::decode_supported(response.message));
+  if (supported.clock_microseconds) {
+    clock.set_reading(*supported.clock_microseconds);
+    server_clock_ = clock;
+    next_clock_refresh_time_ = get_cached_time() + kClockRefreshInterval;
+  }
+  co_return supported;
+}
+
+void Connection::refresh_server_clock(const std::shared_ptr<Connection>& connection) {
+  if (get_cached_time() < connection->next_clock_refresh_time_) return;
+  connection->next_clock_refresh_time_ = get_cached_time() + kClockRefreshInterval;
+  spawn([](std::shared_ptr<Connection> owner) -> Task<> {
+    std::ignore = co_await owner->fetch_options(owner->next_clock_refresh_time_);
+  }(connection));
 }
 
 void Connection::start_draining() {
@@ -106,6 +126,22 @@ void Connection::send_request(Bytes frame, PendingRequest& request,
   ++awaited_count_;
   if (in_flight_count_++ == 0) last_progress_time_ = now;
   protocol::append_frame_copy(socket_.get_output(), request.stream_, frame);
+}
+
+void Connection::send_repetition(Bytes frame, MonotonicTime first_attempt_time,
+                                 PendingRequest& request) {
+  if (!server_clock_) return send_request(frame, request, RequestClass::other);
+  protocol::FrameHeader header = protocol::decode_frame_header(frame);
+  header.flags |= protocol::kCustomPayloadFlag;
+  char time[sizeof(int64_t)];
+  store_big_endian(time, server_clock_->convert_time(first_attempt_time));
+  ByteBuffer repetition;
+  protocol::append_frame_header(repetition, header);
+  protocol::append_custom_payload(repetition, protocol::kFirstAttemptPayloadKey,
+                                  {time, sizeof(time)});
+  repetition.append(frame.substr(protocol::kFrameHeaderSize));
+  protocol::finish_frame(repetition, 0);
+  send_request(repetition, request, RequestClass::other);
 }
 
 Task<Result<Response>> Connection::call(Bytes frame, MonotonicTime deadline) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/core_score.h"
+#include "client/server_clock.h"
 #include "protocol/event.h"
 #include "protocol/frame.h"
 #include "protocol/handshake.h"
@@ -77,7 +78,11 @@ class Connection {
   // The score includes the request's latency if it has a class, also if it is abandoned.
   void send_request(Bytes frame, PendingRequest& request,
                     std::optional<RequestClass> request_class = std::nullopt);
-  // The same, awaiting the outcome. Errors also include timeout.
+  // The same for a retry or hedge of a write, whose TTL then counts from `first_attempt_time`.
+  void send_repetition(Bytes frame, MonotonicTime first_attempt_time, PendingRequest& request);
+  // Reads the server's clock again in the background, if the last reading is old.
+  static void refresh_server_clock(const std::shared_ptr<Connection>& connection);
+  // Like send_request(), awaiting the outcome. Errors also include timeout.
   Task<Result<Response>> call(Bytes frame, MonotonicTime deadline);
   void set_event_handler(EventHandler handler) { event_handler_ = std::move(handler); }
   // Pending requests fail with connection_failed.
@@ -97,6 +102,8 @@ class Connection {
   static Task<> receive_responses(std::shared_ptr<Connection> connection);
   Task<Result<>> perform_handshake(const protocol::Credentials& credentials,
                                    MonotonicTime deadline);
+  // Also reads the server's clock.
+  Task<Result<protocol::SupportedOptions>> fetch_options(MonotonicTime deadline);
   Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body);
   void close_if_drained();
 
@@ -104,6 +111,8 @@ class Connection {
   const SocketAddress address_;
   protocol::ShardingInfo sharding_;
   std::optional<uint64_t> cluster_id_;
+  std::optional<ServerClock> server_clock_;
+  MonotonicTime next_clock_refresh_time_ = kNoDeadline;
   std::vector<Stream> streams_;
   std::vector<int16_t> free_streams_;
   size_t in_flight_count_ = 0;

@@ -33,6 +33,7 @@ Task<Result<>> NodePool::restore_connections(std::shared_ptr<NodePool> pool, Dur
   if (std::exchange(pool->is_connecting_, true)) co_return {};
   for (const auto& slot : pool->slots_) {
     if (slot && slot->get_silence_duration(get_cached_time()) > max_silence) slot->close();
+    if (is_open(slot)) Connection::refresh_server_clock(slot);
   }
   Result<> result = co_await pool->open_missing_connections();
   pool->is_connecting_ = false;

@@ -107,6 +107,7 @@ Session::Request Session::create_request(const RequestOptions& options,
     const protocol::PreparedResult& metadata = statement->get_metadata();
     request.statements.push_back(statement);
     request.is_idempotent |= !metadata.result_columns.empty();
+    request.may_write = metadata.result_columns.empty();
     token = compute_routing_token(metadata, values);
     if (token) request.keyspace = metadata.bind_columns[metadata.partition_key_indexes[0]].keyspace;
     if (!metadata.result_columns.empty()) request.read_token = token;
@@ -121,7 +122,7 @@ void Session::select_route(Request& request) {
 }
 
 // Keeps one attempt in flight, or two after a hedge. The first success wins.
-Task<Result<Response>> Session::send_request(const Request& request) {
+Task<Result<Response>> Session::send_request(Request& request) {
   if (request.route.empty())
     co_return make_error(ErrorCode::connection_failed, "no node is connected");
   const MonotonicTime start_time = get_monotonic_time();
@@ -129,12 +130,20 @@ Task<Result<Response>> Session::send_request(const Request& request) {
   PendingRequest attempts[] = {PendingRequest(completion), PendingRequest(completion)};
   Connection* connections[2] = {};
   size_t next_route_index = 0;
+  const auto send_frame = [&](size_t index) {
+    if (request.first_attempt_time && request.may_write) {
+      return connections[index]->send_repetition(request.frame, *request.first_attempt_time,
+                                                 attempts[index]);
+    }
+    request.first_attempt_time = start_time;
+    connections[index]->send_request(request.frame, attempts[index], request.get_class());
+  };
   const auto start_attempt = [&](size_t index) {
     // A connection may have closed since the route was selected.
     do {
       connections[index] = request.route[next_route_index++].get();
     } while (!connections[index]->is_open() && next_route_index < request.route.size());
-    connections[index]->send_request(request.frame, attempts[index], request.get_class());
+    send_frame(index);
   };
   start_attempt(0);
   int remaining_prepare_count = 3;
@@ -182,7 +191,7 @@ Task<Result<Response>> Session::send_request(const Request& request) {
         const bool is_refused = !prepared && is_refusal(prepared.error().code);
         if (is_refused) connections[index]->get_score().record_refusal(get_cached_time());
         if (prepared) {
-          connections[index]->send_request(request.frame, attempts[index], request.get_class());
+          send_frame(index);
         } else if ((is_refused || prepared.error().code == ErrorCode::connection_failed) &&
                    next_route_index < request.route.size()) {
           start_attempt(index);
@@ -231,6 +240,7 @@ Task<Result<PreparedStatement>> Session::prepare_statement(std::string text,
                                                            RequestOptions options) {
   options.is_idempotent = true;
   Request request = create_request(options);
+  request.may_write = false;
   protocol::append_request_frame(request.frame, 0, protocol::PrepareRequest{text});
   CO_ASSIGN_OR_RETURN(const Response response, co_await send_request(request));
   CO_ASSIGN_OR_RETURN(auto metadata, protocol::decode_prepared_result(response.message));

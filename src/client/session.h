@@ -66,6 +66,8 @@ class Session {
     Route route;
     MonotonicTime deadline;
     bool is_idempotent = false;
+    bool may_write = true;
+    std::optional<MonotonicTime> first_attempt_time{};
     std::optional<Token> read_token;  // Set for a read of a known partition.
     // Prepared again on a node that does not know them.
     absl::InlinedVector<const PreparedStatement*, 1> statements;
@@ -82,7 +84,7 @@ class Session {
                                               const RequestOptions& options);
   int64_t get_timestamp(const RequestOptions& options);
   void select_route(Request& request);
-  Task<Result<Response>> send_request(const Request& request);
+  Task<Result<Response>> send_request(Request& request);
   Task<Result<ResultSet>> fetch_result(Request request);
 
   const SessionOptions options_;

@@ -30,8 +30,7 @@ Result<> check_statement_order(const MetadataState& state, const SchemaChange& c
       recent_changes.push_back({outcome.epoch, outcome.client_timestamp});
     }
   }
-  if (!state.creations.is_superseded(change, *origin.client_timestamp, origin.arrival_time,
-                                     recent_changes) ||
+  if (!state.creations.is_superseded(change, origin, recent_changes) ||
       !state.evaluate_change(change, state.epoch + 1)) {
     return {};
   }
@@ -385,7 +384,13 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
   const Result<MetadataVersion> version = state.evaluate_change(change, state.epoch + 1);
   const Result<> checked = version ? check_proposal({state.schema, state.topology}, *version)
                                    : std::unexpected(version.error());
-  if (!checked) {
+  bool needs_entry = checked.has_value();
+  if constexpr (std::is_same_v<Change, SchemaChange>) {
+    // It may repeat a delayed DROP, which must then not discard what is created next.
+    needs_entry |= !checked && checked.error().code == ErrorCode::not_found && client_timestamp &&
+                   discards_data(change);
+  }
+  if (!needs_entry) {
     co_return ChangeOutcome{{}, state.epoch, checked.error().code, checked.error().message};
   }
   const ChangeCommand<Change> command{generate_uuid(get_random()), base_epoch, change,

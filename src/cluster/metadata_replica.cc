@@ -35,7 +35,6 @@ MetadataReplica::MetadataReplica(MetadataState state, std::optional<PendingRemov
       transport_(transport),
       storage_(storage),
       publisher_(publisher) {
-  state_.creations.estimate_missing_entries(*state_.schema);
   apply_address_claims();
 }
 
@@ -54,8 +53,6 @@ void MetadataReplica::start(Listener listener) {
 void MetadataReplica::install_state(MetadataState state) {
   if (state.epoch <= state_.epoch) return;
   removals_.record_removals({state_.schema, state_.topology}, *state.schema);
-  // The state of an earlier release has no creations.
-  state.creations.add_missing_entries(state_.creations, *state_.schema, *state.schema);
   state_ = std::move(state);
   apply_address_claims();
   recent_entries_.clear();
@@ -66,7 +63,7 @@ void MetadataReplica::apply_entries(std::span<const raft::LogEntry> entries) {
   for (const raft::LogEntry& entry : entries) {
     if (entry.index != state_.epoch + 1) continue;
     const MetadataVersion old_version{state_.schema, state_.topology};
-    if (const Result<> result = state_.apply_entry(entry, get_wall_microseconds()); !result) {
+    if (const Result<> result = state_.apply_entry(entry); !result) {
       log_error("cannot apply entry {} of the metadata log, which may need a newer version: {}",
                 entry.index, result.error().message);
       return;

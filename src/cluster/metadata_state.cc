@@ -9,15 +9,6 @@
 namespace widecore::cluster {
 namespace {
 
-// Without Feature::client_timestamps, a proposer may omit the timestamp that its client has sent.
-Creation make_creation(const MetadataState& state, const SchemaCommand& command,
-                       std::optional<int64_t> apply_time) {
-  if (command.client_timestamp || is_feature_enabled(*state.schema, Feature::client_timestamps)) {
-    return {state.epoch, command.client_timestamp};
-  }
-  return {state.epoch, apply_time, /*is_estimate=*/apply_time.has_value()};
-}
-
 Result<MetadataVersion> evaluate_command(const MetadataState& state,
                                          const ChangeCommand<TopologyChange>& command,
                                          ChangeOutcome& /*outcome*/) {
@@ -43,18 +34,22 @@ Result<MetadataVersion> evaluate_command(const MetadataState& state, const Schem
 }
 
 template <typename Change>
-void apply_command(MetadataState& state, const ChangeCommand<Change>& command,
-                   std::optional<int64_t> apply_time) {
+void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
   if (command.base_epoch < state.evicted_epoch || state.find_outcome(command.request_id)) return;
   ChangeOutcome outcome{command.request_id, state.epoch};
   if (Result<MetadataVersion> version = evaluate_command(state, command, outcome)) {
     if constexpr (std::is_same_v<Change, SchemaChange>) {
       state.creations.record_change(*state.schema, command.change,
-                                    make_creation(state, command, apply_time));
+                                    {state.epoch, command.client_timestamp});
     }
     state.schema = std::move(version->schema);
     state.topology = std::move(version->topology);
   } else {
+    if constexpr (std::is_same_v<Change, SchemaChange>) {
+      if (version.error().code == ErrorCode::not_found && discards_data(command.change)) {
+        state.creations.record_statement(command.change, command.client_timestamp);
+      }
+    }
     outcome.error_code = version.error().code;
     outcome.error_message = std::move(version.error().message);
   }
@@ -65,8 +60,7 @@ void apply_command(MetadataState& state, const ChangeCommand<Change>& command,
   }
 }
 
-void apply_command(MetadataState& state, const AdmissionCommand& command,
-                   std::optional<int64_t> /*apply_time*/) {
+void apply_command(MetadataState& state, const AdmissionCommand& command) {
   if (command.type_history_change_count == state.schema->change_count) {
     auto schema = std::make_shared<Schema>(*state.schema);
     schema->type_history = std::make_shared<TypeHistory>();
@@ -88,8 +82,7 @@ void apply_command(MetadataState& state, const AdmissionCommand& command,
   if (version) state.topology = version->topology;
 }
 
-void apply_command(MetadataState& state, const IncarnationCommand& command,
-                   std::optional<int64_t> /*apply_time*/) {
+void apply_command(MetadataState& state, const IncarnationCommand& command) {
   const NodeInfo* node = state.topology->find_node_by_incarnation(command.old_incarnation);
   if (node == nullptr || node->id != command.node) return;
   auto topology = std::make_shared<Topology>(*state.topology);
@@ -112,8 +105,7 @@ bool ChangeOutcome::is_discarded_by(const SchemaChange& change) const {
          (discarded.name.empty() || discarded.name == target->name);
 }
 
-Result<> MetadataState::apply_entry(const raft::LogEntry& entry,
-                                    std::optional<int64_t> apply_time) {
+Result<> MetadataState::apply_entry(const raft::LogEntry& entry) {
   WIDECORE_ASSERT(entry.index == epoch + 1, "entry.index={} epoch={}", entry.index, epoch);
   std::optional<Command> command;
   if (!entry.command.empty()) {
@@ -129,7 +121,7 @@ Result<> MetadataState::apply_entry(const raft::LogEntry& entry,
   leader_nonce = nonce;
   if (entry.configuration) voters = entry.configuration->voters;
   if (command) {
-    std::visit([&](const auto& body) { apply_command(*this, body, apply_time); }, *command);
+    std::visit([&](const auto& body) { apply_command(*this, body); }, *command);
   }
   return {};
 }

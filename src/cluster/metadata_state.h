@@ -96,10 +96,9 @@ struct MetadataState {
   // Starts `history` at `epoch`. Its first hash covers the table ids, to expose an earlier fork.
   void start_history();
 
-  // `entry` must have the index epoch + 1. `apply_time`, in Unix microseconds, affects only
-  // `creations`: it is the estimate for a client timestamp that an earlier version has omitted.
+  // `entry` must have the index epoch + 1.
   // Errors: corruption: the command cannot be decoded. The state is unchanged.
-  Result<> apply_entry(const raft::LogEntry& entry, std::optional<int64_t> apply_time = {});
+  Result<> apply_entry(const raft::LogEntry& entry);
 
   // Omits the voters that are removed or have lost their Raft state.
   std::set<NodeId> list_voter_nodes() const;

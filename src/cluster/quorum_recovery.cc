@@ -102,7 +102,7 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
       RETURN_IF_ERROR(overwritten.apply_entry({entry.index, entry.term}));
       recovery.prefix_hashes.push_back(overwritten.history.segments.back().hash);
     }
-    RETURN_IF_ERROR(state.apply_entry(entry, get_wall_microseconds()));
+    RETURN_IF_ERROR(state.apply_entry(entry));
   }
   old_ids.insert(state.voters.begin(), state.voters.end());
 

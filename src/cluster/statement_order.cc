@@ -21,31 +21,19 @@ bool is_plausible_delay(int64_t earlier, int64_t later, uint64_t min_delay = 0) 
   return later >= earlier && delay >= min_delay && delay <= kMaxDelayMicroseconds;
 }
 
-// A statement without a timestamp, or from a slow clock, must not hide an earlier repetition.
-std::optional<int64_t> merge_timestamps(std::optional<int64_t> previous,
-                                        std::optional<int64_t> next) {
-  return previous && (!next || is_plausible_delay(*next, *previous)) ? previous : next;
-}
-
-void record_truncation(Creation& contents, Creation truncation) {
-  contents = {
-      truncation.epoch, merge_timestamps(contents.client_timestamp, truncation.client_timestamp),
-      contents.is_estimate || truncation.is_estimate,
-      merge_timestamps(contents.get_recorded_timestamp(), truncation.get_recorded_timestamp())};
-}
-
-// For an object that an unknown entry may have created or emptied. The epoch stays a lower bound,
-// because a greater one could make a TRUNCATE count as redundant.
-void estimate_creation(Creation& creation) {
-  record_truncation(creation, {creation.epoch, get_wall_microseconds()});
-}
-
-bool is_unknown(const Creation& creation) {
-  return creation.epoch == 0 && !creation.client_timestamp;
-}
-
-void estimate_if_unknown(Creation& creation) {
-  if (is_unknown(creation)) estimate_creation(creation);
+// Keeps the greatest timestamp of each period, for the periods that were last added to.
+void add_timestamp(std::vector<int64_t>& timestamps, int64_t timestamp) {
+  constexpr int64_t kPeriodMicroseconds = to_microseconds(10min);
+  constexpr size_t kMaxPeriodCount = 16;
+  const auto same_period = std::ranges::find_if(timestamps, [&](int64_t other) {
+    return other / kPeriodMicroseconds == timestamp / kPeriodMicroseconds;
+  });
+  if (same_period != timestamps.end()) {
+    timestamp = std::max(timestamp, *same_period);
+    timestamps.erase(same_period);
+  }
+  timestamps.push_back(timestamp);
+  if (timestamps.size() > kMaxPeriodCount) timestamps.erase(timestamps.begin());
 }
 
 }  // namespace
@@ -54,6 +42,8 @@ void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& 
                                   Creation creation) {
   const std::optional<QualifiedName> target = find_change_target(change);
   if (!target) return;
+  creation.earlier_timestamps = collect_timestamps(*target);
+  record_statement(change, creation.client_timestamp);
   if (std::holds_alternative<DropKeyspace>(change)) {
     keyspaces_.erase(target->keyspace);
     return;
@@ -66,7 +56,11 @@ void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& 
   } else if (std::holds_alternative<DropTable>(change)) {
     keyspace.tables.erase(target->name);
   } else if (std::holds_alternative<TruncateTable>(change)) {
-    record_truncation(keyspace.tables[target->name].contents, creation);
+    Creation& contents = keyspace.tables[target->name].contents;
+    // Release 0.3.0 has recorded the previous truncation only here.
+    if (contents.client_timestamp)
+      add_timestamp(creation.earlier_timestamps, *contents.client_timestamp);
+    contents = std::move(creation);
   } else if (const auto* alteration = std::get_if<AlterTable>(&change)) {
     NameMap<Creation>& columns = keyspace.tables[target->name].added_columns;
     for (const std::string& name : alteration->dropped_columns) columns.erase(name);
@@ -77,60 +71,42 @@ void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& 
   }
 }
 
-void CreationIndex::add_missing_entries(const CreationIndex& older, const Schema& old_schema,
-                                        const Schema& schema) {
-  for (const auto& [keyspace_name, older_keyspace] : older.keyspaces_) {
-    if (schema.find_keyspace(keyspace_name) == nullptr) continue;
-    KeyspaceEntry& keyspace = keyspaces_[keyspace_name];
-    bool has_retained_table = false;
-    for (const auto& [name, older_entry] : older_keyspace.tables) {
-      const auto old_table = old_schema.find_table(keyspace_name, name);
-      const auto table = schema.find_table(keyspace_name, name);
-      if (old_table == nullptr || table == nullptr) continue;
-      has_retained_table |= table->uuid == old_table->uuid;
-      const auto [position, is_missing] = keyspace.tables.try_emplace(name, older_entry);
-      TableEntry& entry = position->second;
-      if (table->table_id == old_table->table_id &&
-          table->next_column_id == old_table->next_column_id) {
-        // An estimate must not replace a known creation.
-        if (entry.table.epoch < older_entry.table.epoch) entry.table = older_entry.table;
-        if (entry.contents.epoch < older_entry.contents.epoch)
-          entry.contents = older_entry.contents;
-        entry.added_columns.insert(older_entry.added_columns.begin(),
-                                   older_entry.added_columns.end());
-      } else if (is_missing) {
-        estimate_creation(entry.table);
-        estimate_creation(entry.contents);
-      }
-    }
-    Creation& creation = keyspace.keyspace;
-    if (creation.epoch == 0 && has_retained_table) {
-      creation = older_keyspace.keyspace;
-    } else if (is_unknown(creation)) {
-      creation = older_keyspace.keyspace;
-      estimate_creation(creation);
-    }
+void CreationIndex::record_statement(const SchemaChange& change,
+                                     std::optional<int64_t> client_timestamp) {
+  if (!client_timestamp) return;
+  Target target{find_change_target(change).value()};
+  const auto previous = std::ranges::find_if(recent_targets_, [&](const Target& other) {
+    return other.name.keyspace == target.name.keyspace && other.name.name == target.name.name;
+  });
+  if (previous != recent_targets_.end()) {
+    target = std::move(*previous);
+    recent_targets_.erase(previous);
   }
-  estimate_missing_entries(schema);
+  add_timestamp(target.timestamps, *client_timestamp);
+  recent_targets_.push_back(std::move(target));
+  if (recent_targets_.size() <= kMaxTargetCount) return;
+  for (const int64_t timestamp : recent_targets_.front().timestamps) {
+    add_timestamp(evicted_timestamps_, timestamp);
+  }
+  recent_targets_.erase(recent_targets_.begin());
 }
 
-void CreationIndex::estimate_missing_entries(const Schema& schema) {
-  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
-    KeyspaceEntry& entry = keyspaces_[keyspace_name];
-    estimate_if_unknown(entry.keyspace);
-    for (const auto& [name, table] : keyspace->tables) {
-      estimate_if_unknown(entry.tables[name].table);
-      estimate_if_unknown(entry.tables[name].contents);
-    }
+std::vector<int64_t> CreationIndex::collect_timestamps(const QualifiedName& target) const {
+  std::vector<int64_t> timestamps = evicted_timestamps_;
+  for (const auto& [name, target_timestamps] : recent_targets_) {
+    if (name.keyspace != target.keyspace) continue;
+    if (!name.name.empty() && !target.name.empty() && name.name != target.name) continue;
+    for (const int64_t timestamp : target_timestamps) add_timestamp(timestamps, timestamp);
   }
+  return timestamps;
 }
 
-bool CreationIndex::is_superseded(const SchemaChange& change, int64_t client_timestamp,
-                                  MonotonicTime arrival_time,
+bool CreationIndex::is_superseded(const SchemaChange& change, const StatementOrigin& origin,
                                   std::span<const Creation> recent_changes) const {
   if (!discards_data(change)) return false;
+  const int64_t client_timestamp = origin.client_timestamp.value();
   const int64_t now = get_wall_microseconds();
-  const int64_t arrival = now - to_microseconds(get_monotonic_time() - arrival_time);
+  const int64_t arrival = now - to_microseconds(get_monotonic_time() - origin.arrival_time);
   const bool is_current = client_timestamp >= arrival - kClockToleranceMicroseconds &&
                           client_timestamp <= arrival + kClockToleranceMicroseconds;
   // A timestamp that is far from the time, and that the CREATE had too, is a constant. It gives no
@@ -140,22 +116,19 @@ bool CreationIndex::is_superseded(const SchemaChange& change, int64_t client_tim
       is_created_at(change, client_timestamp)) {
     return false;
   }
-  const auto has_later_timestamp = [&](const Creation& creation, uint64_t min_delay) {
-    // A lagging node may apply an older entry after the arrival of a current statement.
-    if (creation.is_estimate && !is_current &&
-        is_plausible_delay(client_timestamp, creation.client_timestamp.value(), min_delay)) {
-      return true;
-    }
-    const std::optional<int64_t> recorded = creation.get_recorded_timestamp();
-    if (!recorded) return false;
-    // A fast clock must not block the clients whose clocks are correct.
-    if (is_current && *recorded > now) return false;
-    return is_plausible_delay(client_timestamp, *recorded, min_delay);
-  };
   const auto is_later = [&](const Creation& creation, uint64_t min_delay = 0) {
-    return has_later_timestamp(creation, min_delay) ||
+    const auto is_later_timestamp = [&](std::optional<int64_t> recorded) {
+      if (!recorded || !is_plausible_delay(client_timestamp, *recorded, min_delay)) return false;
+      // A current timestamp may be a delayed one of the fast clock that gave a future one, but only
+      // on a connection that is as old as their difference.
+      return !is_current || *recorded <= now ||
+             *recorded - client_timestamp - kClockToleranceMicroseconds <=
+                 to_microseconds(origin.max_delay);
+    };
+    return is_later_timestamp(creation.client_timestamp) ||
+           std::ranges::any_of(creation.earlier_timestamps, is_later_timestamp) ||
            std::ranges::any_of(recent_changes, [&](const Creation& other) {
-             return other.epoch <= creation.epoch && has_later_timestamp(other, min_delay);
+             return other.epoch <= creation.epoch && is_later_timestamp(other.client_timestamp);
            });
   };
   const auto has_later_contents = [&](const TableEntry& table) {

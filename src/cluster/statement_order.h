@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "model/schema_change.h"
 #include "runtime/clock.h"
@@ -17,50 +18,41 @@ struct StatementOrigin {
   std::optional<int64_t> client_timestamp{};  // Unix microseconds.
   // The statement had reached this node by then. The default means that it arrives now.
   MonotonicTime arrival_time = kNoDeadline;
+  // The age of its connection, which the network cannot have delayed it beyond.
+  Duration max_delay = Duration::max();
 };
 
 // The log entry that created an object, or last emptied it.
 struct Creation {
-  uint64_t epoch = 0;  // If the entry is unknown, a lower bound.
-  // If the entry is unknown, the time at which a node learned of the object.
+  uint64_t epoch = 0;  // 0 if the object is from before release 0.3.0.
   std::optional<int64_t> client_timestamp{};
-  WIDECORE_FIELDS(epoch, client_timestamp)
-
-  // Whether `client_timestamp` may be the time at which this process applied an entry. If so,
-  // `recorded_timestamp` is its value without those estimates. Neither is serialized, because an
-  // estimate of an earlier process precedes each statement that arrives without a delay.
-  bool is_estimate = false;
-  std::optional<int64_t> recorded_timestamp{};
-
-  std::optional<int64_t> get_recorded_timestamp() const {
-    return is_estimate ? recorded_timestamp : client_timestamp;
-  }
+  // The latest timestamps of each clock among the earlier statements for the same name or its
+  // keyspace. They include a repetition whose object another client has created again.
+  std::vector<int64_t> earlier_timestamps{};
+  WIDECORE_FIELDS(epoch, client_timestamp, earlier_timestamps)
 };
 
-// Has an entry for each existing keyspace, table and added column. It has only estimates for what
-// an earlier version has applied. Only proposers read it, so it may differ between nodes.
+// Has an entry for each existing keyspace, table and added column, unless a release before 0.3.0
+// created it. Only proposers read it, so it may differ between nodes.
 class CreationIndex {
  public:
+  static constexpr size_t kMaxTargetCount = 256;
+
   // Call for each applied `change`, with the schema from before it.
   void record_change(const Schema& old_schema, const SchemaChange& change, Creation creation);
-
-  // Adds what `older`, the index of `old_schema`, knows about the objects that `schema` has, and
-  // estimates the other creations that this index lacks.
-  void add_missing_entries(const CreationIndex& older, const Schema& old_schema,
-                           const Schema& schema);
-  // Dates each keyspace and table of `schema` whose creation is unknown at the current time.
-  void estimate_missing_entries(const Schema& schema);
+  // Call instead for a logged DROP or TRUNCATE whose target does not exist.
+  void record_statement(const SchemaChange& change, std::optional<int64_t> client_timestamp);
 
   // Whether a statement that its client sent no earlier than `change` has created an object that
   // `change` discards or its keyspace, or has preceded that creation. `recent_changes` are the
-  // known entries for the target of `change`. They include a repetition whose object another client
-  // has created again.
-  bool is_superseded(const SchemaChange& change, int64_t client_timestamp,
-                     MonotonicTime arrival_time, std::span<const Creation> recent_changes) const;
+  // known entries for the target of `change`. They replace the earlier timestamps in an index that
+  // a peer with release 0.3.0 has sent. `origin` must have a timestamp and an arrival time.
+  bool is_superseded(const SchemaChange& change, const StatementOrigin& origin,
+                     std::span<const Creation> recent_changes) const;
   // Returns the epoch of the last CREATE or TRUNCATE of `table`, or 0 if that is unknown.
   uint64_t get_contents_epoch(const QualifiedName& table) const;
 
-  WIDECORE_FIELDS(keyspaces_)
+  WIDECORE_FIELDS(keyspaces_, recent_targets_, evicted_timestamps_)
 
  private:
   struct TableEntry {
@@ -75,12 +67,22 @@ class CreationIndex {
     WIDECORE_FIELDS(keyspace, tables)
   };
 
+  struct Target {
+    QualifiedName name;
+    std::vector<int64_t> timestamps;
+    WIDECORE_FIELDS(name, timestamps)
+  };
+
+  // Returns Creation::earlier_timestamps for a creation of `target`.
+  std::vector<int64_t> collect_timestamps(const QualifiedName& target) const;
   const TableEntry* find_table(const QualifiedName& name) const;
   // Whether a statement with `client_timestamp` created the keyspace or the table of `change`, or
   // added a column to that table.
   bool is_created_at(const SchemaChange& change, int64_t client_timestamp) const;
 
   NameMap<KeyspaceEntry> keyspaces_;
+  std::vector<Target> recent_targets_;       // They need not exist. The latest is last.
+  std::vector<int64_t> evicted_timestamps_;  // These count for every name.
 };
 
 }  // namespace widecore::cluster

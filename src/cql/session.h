@@ -53,6 +53,8 @@ struct ArrivalInterval {
   int64_t assigned_timestamp = 0;
   // Of a batch that is planned again: the Response::applied_tables of its earlier executions.
   const std::vector<Uuid>* applied_tables = nullptr;
+  // Of a retry or hedge that states it: when the client first sent the request.
+  MonotonicTime first_attempt_time = kNoDeadline;
 };
 
 // What a connection has shown about the timestamps of its requests. See WriteTimeEstimator.
@@ -78,6 +80,7 @@ struct Session {
   std::map<std::string, std::string, std::less<>> superseding_ids{};
   MarkerRefresh marker_refresh{};
   ClientClock client_clock;
+  MonotonicTime connect_time{};
   // Core 0 reads it before it proposes a schema change, so access it through std::atomic_ref.
   bool has_input_ended = false;
   // If set, returns whether the end of the input has reached this host, even if it is unread.

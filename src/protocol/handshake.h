@@ -17,6 +17,9 @@ constexpr std::string_view kPartitionerName = "org.apache.cassandra.dht.Murmur3P
 constexpr std::string_view kHotKeyPayloadKey = "widecore.hot";
 // The key of another result from a core that is catching up. Requests should go to other replicas.
 constexpr std::string_view kBehindPayloadKey = "widecore.behind";
+// The custom payload key of a retry or hedge. Its value is a [long]: the time of the request's
+// first attempt, by the clock of SupportedOptions::clock_microseconds. A TTL counts from that time.
+constexpr std::string_view kFirstAttemptPayloadKey = "widecore.first_attempt";
 
 struct ShardingInfo {
   uint32_t shard = 0;  // The core that serves this connection.
@@ -31,6 +34,8 @@ struct SupportedOptions {
   std::optional<int32_t> rate_limit_error_code;
   // Equal on all nodes of one cluster. Absent for other servers and earlier versions.
   std::optional<uint64_t> cluster_id{};
+  // The server's monotonic clock, which is valid for this connection only.
+  std::optional<int64_t> clock_microseconds{};
 };
 
 struct StartupOptions {

@@ -7,6 +7,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+from cassandra import InvalidRequest
 from cassandra.concurrent import execute_concurrent_with_args
 
 from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows, wait_until
@@ -83,3 +85,44 @@ def test_expired_values_leave_the_disk_within_the_grace_period(
         ),
         "a slow scan",
     )
+
+
+def test_write_below_a_purged_deletion_is_refused(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(settings={"purge_margin_s": 2}))
+    session = cluster.open_session()
+    create_keyspace(session, "ks")
+    old_timestamp = int((time.time() - 3 * 3600) * 1e6)
+    for table, max_write_age_s in (("purged", 3600), ("refreshed", 86400)):
+        session.execute(
+            f"CREATE TABLE {table} (k text PRIMARY KEY, v int) WITH compression = {{}} "
+            f"AND gc_grace_seconds = 0 AND max_write_age_seconds = {max_write_age_s}"
+        )
+        session.execute(
+            f"DELETE FROM {table} USING TIMESTAMP {old_timestamp} WHERE k = 'key of {table}'"
+        )
+
+    def has_tombstone(table: str) -> bool:
+        for node in cluster.nodes:
+            node.run_admin_command("erase-deleted-data")
+        for node in cluster.nodes:
+            for path in (node.directory / "data").rglob("*.sst"):
+                with suppress(FileNotFoundError):
+                    if f"key of {table}".encode() in path.read_bytes():
+                        return True
+        return False
+
+    def insert_row(table: str, key: str) -> None:
+        session.execute(
+            f"INSERT INTO {table} (k, v) VALUES ('{key}', 1) USING TIMESTAMP {old_timestamp}"
+        )
+
+    wait_until(lambda: not has_tombstone("purged"), "the tombstone is purged")
+    assert has_tombstone("refreshed")
+    with pytest.raises(InvalidRequest, match="max_write_age_seconds=3600"):
+        insert_row("purged", "key of purged")
+    assert select_rows(session, "SELECT k FROM purged") == []
+    for key in ("key of refreshed", "other"):
+        insert_row("refreshed", key)
+    assert select_rows(session, "SELECT k FROM refreshed") == [("other",)]

@@ -651,8 +651,7 @@ TEST_F(DelayedTruncationTest, DiscardsNothingAfterItsKeyspaceWasDroppedAndCreate
   }
 }
 
-// An expected failure: see journal/bug-late-schema-statement.md.
-TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesAfterARepetitionWithoutAnEffect) {
+TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterARepetitionWithoutAnEffect) {
   const std::string_view drop = "DROP TABLE IF EXISTS simulation.t";
   ASSERT_OK(execute_dated_query(drop, 0s));
   send_delayed_statement(drop, 0s, 4s);
@@ -660,8 +659,7 @@ TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesAfterARepetitionWithoutAnE
   ASSERT_OK(execute_dated_query(kCreateTable, std::nullopt));
   ASSERT_OK(execute_query(1, kInsertRow));
   simulation.run_for(10s);
-  const bool has_table = execute_query(1, kSelectRow).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_table), "has_table");
+  EXPECT_EQ(count_rows(1, kSelectRow), 1U);
 }
 
 TEST_F(DelayedTruncationTest, EarlierStatementOfAFastClockHidesNoRepetition) {
@@ -697,8 +695,7 @@ TEST_F(DelayedTruncationTest, KnownIssueSecondTruncationWithAConstantTimestampIs
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_truncated), "is_truncated");
 }
 
-// An expected failure: see journal/bug-late-schema-statement.md.
-TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesOfASlowCreatorAfterAnEviction) {
+TEST_F(DelayedTruncationTest, DiscardsNoWriteOfASlowCreatorAfterAnEviction) {
   const Duration arrival_time = simulation.get_elapsed_time() + 30s;
   send_delayed_statement("DROP TABLE simulation.t", 0s, 30s);
   ASSERT_OK(execute_dated_query("DROP TABLE simulation.t", 0s));
@@ -707,8 +704,7 @@ TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesOfASlowCreatorAfterAnEvict
   evict_outcomes();
   ASSERT_LT(simulation.get_elapsed_time(), arrival_time);
   simulation.run_for(arrival_time + 2s - simulation.get_elapsed_time());
-  const bool has_table = execute_query(1, kSelectRow).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_table), "has_table");
+  EXPECT_EQ(count_rows(1, kSelectRow), 1U);
 }
 
 TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterItsClientClosedTheConnection) {
@@ -716,16 +712,29 @@ TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterItsClientClosedTheConnection) 
   EXPECT_EQ(write_after_statements({kTruncation}, std::nullopt), 1U);
 }
 
-// An expected failure: see journal/bug-late-schema-statement.md.
-TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithoutAClientTimestamp) {
-  const size_t row_count = repeat_delayed_truncation(std::nullopt);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
+// It equals a new statement on an idle connection, and a request that timed out may be applied.
+TEST_F(DelayedTruncationTest, StatementWithoutATimestampTakesEffectAtItsArrival) {
+  EXPECT_EQ(repeat_delayed_truncation(std::nullopt), 0U);
+  EXPECT_EQ(write_after_statements({}, std::nullopt), 1U);
 }
 
-// An expected failure: see journal/bug-late-schema-statement.md.
-TEST_F(DelayedTruncationTest, StillDiscardsLaterWritesWithAClockThatIsFastByTheDelay) {
-  const size_t row_count = repeat_delayed_truncation(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1U), "row_count");
+TEST_F(DelayedTruncationTest, DiscardsNoWriteWithAClockThatIsFastByTheDelay) {
+  EXPECT_EQ(repeat_delayed_truncation(4s), 1U);
+}
+
+TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterTheEvictionOfItsTarget) {
+  const Duration arrival_time = simulation.get_elapsed_time() + 30s;
+  send_delayed_statement("DROP TABLE simulation.t", 0s, 30s);
+  ASSERT_OK(execute_dated_query("DROP TABLE simulation.t", 0s));
+  for (size_t index = 0; index < cluster::CreationIndex::kMaxTargetCount; ++index) {
+    ASSERT_OK(execute_dated_query(fmt::format("DROP TABLE IF EXISTS simulation.t{}", index), 3h));
+  }
+  ASSERT_OK(execute_dated_query(kCreateTable, -3h));
+  ASSERT_OK(execute_query(1, kInsertRow));
+  ASSERT_LT(simulation.get_elapsed_time(), arrival_time);
+  simulation.run_for(arrival_time + 2s - simulation.get_elapsed_time());
+  EXPECT_EQ(count_rows(1, kSelectRow), 1U);
+  EXPECT_OK(execute_dated_query("DROP TABLE simulation.t", 0s));
 }
 
 TEST_F(SlowClockTruncationTest, ChangeOfAnotherColumnRefusesNoQueuedDrop) {
@@ -795,6 +804,31 @@ TEST_F(MissedRemovalTest, AlterWithoutAFaultFailsNoUnloggedBatchOfTwoTables) {
     if (!reply.message) errors.insert(reply.message.error().message);
   }
   EXPECT_THAT(errors, testing::IsEmpty());
+}
+
+TEST_F(MissedRemovalTest, KnownIssueContinuousAltersTimeOutALaggingCoordinator) {
+  ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY)"));
+  const std::string batch = fmt::format(
+      "BEGIN UNLOGGED BATCH {}; INSERT INTO simulation.other (id) VALUES (2) APPLY BATCH",
+      kInsertRow);
+  for (const size_t peer : {0, 1}) {
+    simulation.set_link_delay(cluster.get_machine(peer), cluster.get_machine(2), 30ms);
+  }
+  std::vector<DirectReply> replies;
+  for (int index = 0; index < 500; ++index) {
+    client.spawn_task([&, index]() -> Task<> {
+      co_await sleep_for(index * 30ms);
+      replies.push_back(co_await send_query(index % 3, batch, ConsistencyLevel::quorum));
+    });
+  }
+  for (int index = 0; replies.size() < 500; ++index) {
+    ASSERT_OK(execute_query(0, index % 2 == 0 ? kSetDefaultTtl : kResetDefaultTtl));
+  }
+  std::set<std::string> errors;
+  for (const DirectReply& reply : replies) {
+    if (!reply.message) errors.insert(reply.message.error().message);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, testing::IsEmpty()), "errors");
 }
 
 TEST_F(MissedRemovalTest, SchemaStatementsThatWaitForEachOtherAreNotLate) {

@@ -1,5 +1,7 @@
 # A batch from a superseded disk returned rows after a raise of gc_grace_seconds
 
+The open cases were closed later: see [the timestamp floor](../../design/timestamp-floor.md#batch-records-that-a-round-has-passed).
+
 **Found by** a directed simulation of [returning disks](batch-on-returning-disk.md).
 
 **Symptom.** Rows were deleted and purged while the only record of an older batch was on a superseded disk. The option was raised, the disk returned, and the replay wrote the rows again.

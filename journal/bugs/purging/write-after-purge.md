@@ -1,4 +1,6 @@
-# A write that arrives after a purge revives a deleted row (open)
+# A write that arrives after a purge revives a deleted row
+
+Fixed later by the [timestamp floor](../../design/timestamp-floor.md). This is the analysis from before it.
 
 **Found by** the simulation, through paused nodes. [That path is closed](../../design/clock-steps.md); delays in the client and the network remain.
 

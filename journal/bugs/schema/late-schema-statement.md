@@ -1,5 +1,7 @@
 # A timed-out DROP or TRUNCATE ran after its repetition
 
+The open cases were closed later: see [delayed and repeated requests](../../design/repeated-requests.md).
+
 **Found by** an independent model that tested the core. It also suspected the relay, which a simulation test then confirmed.
 
 **Symptom.** A client sent `TRUNCATE` to a paused node, timed out after 12 s, repeated it on another node and wrote 100 rows. The node resumed and discarded them.

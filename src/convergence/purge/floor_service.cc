@@ -67,7 +67,9 @@ Task<NeededFloors> list_needed_floors(const PurgeCore& core, WallSeconds purge_t
 
 }  // namespace
 
-void FloorService::start_service() {
+Task<> FloorService::start_service() {
+  co_await run_on_all_cores([this] { cores_[get_core_id()].gate->set_may_lack_floors(true); });
+  spawn(SchedulingClass::system, confirm_loaded_floors());
   rpc_.register_call_handler<NeededFloorsRequest>(
       [this](rpc::Endpoint /*source*/, NeededFloorsRequest) { return collect_needed_floors(); });
   cores_[0].cluster->add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
@@ -78,6 +80,11 @@ void FloorService::start_service() {
   });
   spawn(SchedulingClass::system, record_installation());
   spawn(SchedulingClass::system, run_schedule());
+}
+
+Task<> FloorService::confirm_loaded_floors() {
+  while (!co_await cores_[0].cluster->catch_up_with_log()) co_await sleep_for(kMinInterval);
+  co_await run_on_all_cores([this] { cores_[get_core_id()].gate->set_may_lack_floors(false); });
 }
 
 // The times are not saved, because a restarted node may have an older disk.

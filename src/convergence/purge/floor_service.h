@@ -28,7 +28,7 @@ class FloorService {
       : rpc_(rpc), clock_(clock), cores_(cores), margin_(margin) {}
 
   // Call once the node has cluster metadata.
-  void start_service();
+  Task<> start_service();
 
   // Returns the latest version that all cores had before `time`, or the default if there is none.
   FloorInstallation find_installation(WallSeconds time) const;
@@ -41,6 +41,7 @@ class FloorService {
   }
 
  private:
+  Task<> confirm_loaded_floors();
   Task<> record_installation();
   Task<Result<NeededFloors>> collect_needed_floors();
   Task<> run_schedule();

@@ -4,6 +4,7 @@
 
 #include "model/features.h"
 #include "runtime/unix_time.h"
+#include "storage/data_item.h"
 
 namespace widecore::convergence {
 
@@ -17,9 +18,6 @@ std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSch
   }
   return ids;
 }
-
-// The type history starts once every node has confirmed that it can record it.
-bool are_all_nodes_upgraded(const Schema& schema) { return schema.type_history != nullptr; }
 
 PurgeGate::PurgeGate() {
   static constexpr cluster::ClockEstimate kUnlimitedEstimate{.purge_offset = UINT32_MAX * 1s};
@@ -74,6 +72,23 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key,
                     "a write made at Unix time {} precedes the purge fence at {}: it was delayed, "
                     "or its coordinator's clock is slow, by more than purge_margin",
                     stamp.creation_time, min_time);
+}
+
+Result<> PurgeGate::check_write_age(const PartitionKey& key, Bytes partition,
+                                    const replication::MutationStamp& stamp) const {
+  const Table* table = find_table(key.table_id);
+  if (stamp.source != replication::MutationSource::client || stamp.is_replayed ||
+      table == nullptr || table->is_batch_log) {
+    return {};
+  }
+  // This node may also lack a change of max_write_age_seconds.
+  const int64_t max_floor_seconds = int64_t{stamp.creation_time} - clock_estimate_->margin / 1s;
+  const Timestamp timestamp = storage::find_min_value_timestamp(partition);
+  if (timestamp > max_floor_seconds * 1'000'000) return {};
+  return make_error(ErrorCode::not_ready,
+                    "timestamp {} is older than purge_margin_s, and the restarted replica has not "
+                    "yet read the table's timestamp floor from the metadata log",
+                    timestamp);
 }
 
 // A time before the fence would make the peers refuse the replay.
@@ -140,7 +155,8 @@ void PurgeGate::install_schema(const Schema& schema) {
   for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
     for (const auto& [table_name, table] : keyspace->tables) {
       tables_.emplace_back(table->table_id, table->options.gc_grace_seconds,
-                           list_dropped_columns(*table), uses_timestamp_floor(schema, *table));
+                           list_dropped_columns(*table), uses_timestamp_floor(schema, *table),
+                           table->name == kBatchLogTableName);
     }
   }
   std::ranges::sort(tables_, {}, &Table::id);

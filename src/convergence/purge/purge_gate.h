@@ -22,9 +22,6 @@ namespace widecore::convergence {
 // The value of CleanupRule::dropped_columns.
 std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSchema& table);
 
-// False while a node may run version 0.1.0.
-bool are_all_nodes_upgraded(const Schema& schema);
-
 // False for a batch log, which no client writes, and while a node may run release 0.3.0.
 bool uses_timestamp_floor(const Schema& schema, const TableSchema& table);
 
@@ -49,6 +46,9 @@ class PurgeGate final : public replication::PurgeHooks {
   //         not_ready: the node is recovering its purge state.
   Result<> admit_mutation(const PartitionKey& key,
                           const replication::MutationStamp& stamp) const override;
+  // Errors: not_ready: a client writes a value that a floor which this node lacks may refuse.
+  Result<> check_write_age(const PartitionKey& key, Bytes partition,
+                           const replication::MutationStamp& stamp) const override;
   WallSeconds get_max_creation_time() const override;
   // Whether `state` has a hold that is dated more than the margin ahead of the local clock.
   bool has_future_hold(const PurgeState& state) const;
@@ -81,6 +81,7 @@ class PurgeGate final : public replication::PurgeHooks {
     uint32_t gc_grace_seconds = 0;
     std::shared_ptr<const std::vector<ColumnId>> dropped_columns;
     bool uses_floor = false;
+    bool is_batch_log = false;
   };
 
   const Table* find_table(TableId table_id) const;

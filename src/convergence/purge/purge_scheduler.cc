@@ -50,8 +50,7 @@ Task<> PurgeScheduler::run_rounds() {
   const auto has_outdated_placement = [&](const auto& entry) {
     return entry.second.epoch <= topology.placement_epoch;
   };
-  if (!are_all_nodes_upgraded(metadata->get_schema()) || topology.transition ||
-      std::ranges::any_of(topology.suspensions, has_outdated_placement)) {
+  if (topology.transition || std::ranges::any_of(topology.suspensions, has_outdated_placement)) {
     co_return;
   }
   const auto is_holder_up = [&](ReplicaPair pair) {

@@ -208,7 +208,7 @@ Task<> PurgeService::start_service() {
       !is_feature_enabled(get_metadata()->get_schema(), Feature::first_write_times)) {
     spawn(record_untracked_tables());
   }
-  floors_.start_service();
+  co_await floors_.start_service();
   const auto handle_call = [this](rpc::Endpoint /*source*/, auto request) {
     return handle_request(request);
   };
@@ -412,7 +412,8 @@ Task<Result<RangePurgeState>> PurgeService::fetch_range_state(Token token) {
 
 // A round that probed a replica earlier is refused by it. One that probes it later settles again,
 // and so finds the record.
-Task<Result<BatchReplayReport>> PurgeService::announce_batch_replay(std::span<const Token> tokens) {
+Task<Result<std::vector<ReportedRangeState>>> PurgeService::announce_batch_replay(
+    std::span<const Token> tokens) {
   const auto metadata = get_metadata();
   PurgeState merged_state;
   std::map<NodeId, bool> has_answered;
@@ -439,7 +440,7 @@ Task<Result<BatchReplayReport>> PurgeService::announce_batch_replay(std::span<co
     report.state = merged_state.get_range_state(token);
     co_await yield_if_needed();
   }
-  co_return BatchReplayReport{std::move(reports), std::move(merged_state)};
+  co_return reports;
 }
 
 Task<Result<>> PurgeService::learn_from_peer(NodeId node) {

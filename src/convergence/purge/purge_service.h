@@ -52,11 +52,6 @@ struct ReportedRangeState {
   bool has_all_replicas = true;
 };
 
-struct BatchReplayReport {
-  std::vector<ReportedRangeState> ranges;  // By the index of the token.
-  PurgeState merged_state;                 // Of all replicas that have answered.
-};
-
 // Advances the purge horizon of token ranges, and takes part in the rounds of other nodes, as
 // docs/manual/purging.md describes. One instance per node, used on core 0 only. Rounds may overlap,
 // fail at any step, and be repeated.
@@ -110,7 +105,8 @@ class PurgeService {
   // record. Returns the state of each of `tokens`. While the record exists, no round that has not
   // yet raised min_replay_time past the batch on the answering replicas does so, or raises a
   // horizon. Errors: unavailable, if no replica of some token answers.
-  Task<Result<BatchReplayReport>> announce_batch_replay(std::span<const Token> tokens);
+  Task<Result<std::vector<ReportedRangeState>>> announce_batch_replay(
+      std::span<const Token> tokens);
 
   // Durably merges the state of `node` into this node's. A node that has lost data of a range, or
   // is new to it, calls this for each source before it pulls the range. If has_fenced_range() then
@@ -128,7 +124,7 @@ class PurgeService {
   cluster::ClockService& get_clock() { return clock_; }
   // Lowers the fences, horizons, holds and floors of all nodes to the present, and returns false if
   // none was in the future. Only the operator knows whether the clocks are right now, or were right
-  // before. Errors: conflict: a node is not upgraded. Those of ClockGate::check_local_clock() and
+  // before. Errors: those of ClockGate::check_local_clock() and
   // of a call.
   Task<Result<bool>> reset_fences();
 

@@ -91,17 +91,6 @@ ByteBuffer encode_row(Bytes position, std::span<Cell> cells, Tombstone tombstone
   return partition;
 }
 
-// Returns the gc_grace_seconds of `table`, lowered to cover what it purged before a raise of that
-// option in a range with `range_state`.
-int64_t compute_effective_grace(const convergence::PurgeState& state,
-                                const convergence::RangePurgeState& range_state,
-                                const TableSchema& table) {
-  const int64_t former_horizon = state.get_former_horizon(table.table_id);
-  if (former_horizon == 0 || range_state.horizon.time == 0) return table.options.gc_grace_seconds;
-  return std::clamp<int64_t>(range_state.horizon.time - former_horizon, 0,
-                             table.options.gc_grace_seconds);
-}
-
 }  // namespace
 
 struct BatchLog::StoredMutation {
@@ -260,17 +249,12 @@ Task<Result<>> BatchLog::delete_record(Record record) {
   co_return Result<>();
 }
 
-bool BatchLog::may_resurrect_rows(const convergence::RangePurgeState& state,
-                                  int64_t gc_grace_seconds, WallSeconds creation_time,
-                                  TableId log_table_id) const {
-  int64_t passed_time = state.min_replay_time;
-  // In an upgraded cluster, no further round passes the batch, so only the horizon counts.
-  if (convergence::are_all_nodes_upgraded(cluster_.get_metadata()->get_schema())) {
-    if (log_table_id >= state.horizon.table_id_limit) return false;
-    const int64_t margin_seconds = std::chrono::ceil<std::chrono::seconds>(purge_margin_).count();
-    passed_time = std::min(passed_time, state.horizon.time + margin_seconds);
-  }
-  return passed_time - creation_time > gc_grace_seconds;
+bool BatchLog::has_round_passed(const convergence::RangePurgeState& state,
+                                WallSeconds creation_time, TableId log_table_id) const {
+  const int64_t margin_seconds = std::chrono::ceil<std::chrono::seconds>(purge_margin_).count();
+  // A refused round may have left its fence, so the horizon must be that of a later one too.
+  return log_table_id < state.horizon.table_id_limit && creation_time < state.min_replay_time &&
+         creation_time < state.horizon.time + margin_seconds;
 }
 
 // A settling misses a record that has not reached a quorum, and is only on a disk that it cannot
@@ -279,7 +263,6 @@ bool BatchLog::may_resurrect_rows(const convergence::RangePurgeState& state,
 Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, const RowKey& row,
                                                Bytes record) {
   const auto metadata = cluster_.get_metadata();
-  if (!convergence::are_all_nodes_upgraded(metadata->get_schema())) co_return false;
   if (unfinished_replays_.contains(row.position)) co_return false;
   // If a quorum still accepts the record, no settling has passed it, and each later one finds it.
   replication::RequestOptions options = make_background_options();
@@ -291,26 +274,23 @@ Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, const R
   }
 
   std::vector<Token> tokens;
-  std::vector<std::shared_ptr<const TableSchema>> tables;
   for (const StoredMutation& mutation : batch.mutations) {
-    auto table = metadata->get_schema().find_table(mutation.keyspace, mutation.table);
+    const auto table = metadata->get_schema().find_table(mutation.keyspace, mutation.table);
     if (mutation.table_id >= metadata->get_schema().next_table_id) {
       co_return make_error(ErrorCode::not_ready, "table id {} is not known yet", mutation.table_id);
     }
     if (table == nullptr || table->table_id != mutation.table_id) continue;
     tokens.push_back(compute_token(mutation.key));
-    tables.push_back(std::move(table));
   }
-  CO_ASSIGN_OR_RETURN(const convergence::BatchReplayReport report, co_await run_on_core(0, [&] {
-                        return purge_->announce_batch_replay(tokens);
-                      }));
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<convergence::ReportedRangeState> ranges,
+      co_await run_on_core(0, [&] { return purge_->announce_batch_replay(tokens); }));
   Result<bool> is_obsolete = false;
   for (size_t index = 0; index < tokens.size(); ++index) {
-    const auto& [state, has_all_replicas] = report.ranges[index];
-    const int64_t grace = compute_effective_grace(report.merged_state, state, *tables[index]);
-    if (may_resurrect_rows(state, grace, batch.creation_time, row.table_id)) co_return true;
+    const auto& [state, has_all_replicas] = ranges[index];
+    if (has_round_passed(state, batch.creation_time, row.table_id)) co_return true;
     // The round that has raised this fence may have raised the horizon of the other replicas.
-    if (!has_all_replicas && int64_t{state.min_replay_time} - batch.creation_time > grace) {
+    if (!has_all_replicas && state.min_replay_time > batch.creation_time) {
       is_obsolete = make_error(ErrorCode::unavailable,
                                "the replay of the batch of time {} needs the purge state of all "
                                "replicas of token {}",
@@ -338,14 +318,13 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
   const Result<> status = co_await coordinator_.write(*replica_map, mutation, options);
   if (status || status.error().code != ErrorCode::replica_failure) co_return status;
 
-  // A node of an earlier release may have led a round past the batch, or the batch is from a slow
-  // clock and an earlier round did not fence its log. If no later tombstone has been purged, the
-  // mutation may pass the present fence, but no further one.
+  // The batch may be from a slow clock, and precede a round that did not know its log. It has been
+  // checked against the timestamp floors of that round, so it may pass that fence.
   CO_ASSIGN_OR_RETURN(const convergence::RangePurgeState state, co_await run_on_core(0, [&] {
                         return purge_->fetch_range_state(mutation.key.token);
                       }));
   if (state.min_replay_time <= creation_time) co_return status;
-  if (!may_resurrect_rows(state, table->options.gc_grace_seconds, creation_time, log_table_id)) {
+  if (!has_round_passed(state, creation_time, log_table_id)) {
     options.deadline = get_monotonic_time() + write_timeout_;
     options.creation_time = state.min_replay_time;
     // The mutation's own tombstones already count as repaired.
@@ -356,6 +335,7 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
     }
     co_return co_await coordinator_.write(*replica_map, mutation, options);
   }
+  // Only a round of release 0.1.0 can have passed a batch that has begun.
   log_warning("discarding a mutation of table {}.{} from a logged batch of time {}: {}",
               stored.keyspace, stored.table, creation_time, status.error().message);
   discarded_mutation_count_.increment();

@@ -96,10 +96,10 @@ class BatchLog {
   Task<Result<>> replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
                                replication::RequestOptions options);
   Task<Result<>> replay_batch(RowKey row, Cell cell, ConsistencyLevel read_consistency);
-  // Whether a range with `state` may have purged tombstones of a table that are newer than a batch
-  // of `creation_time` in the log `log_table_id`.
-  bool may_resurrect_rows(const convergence::RangePurgeState& state, int64_t gc_grace_seconds,
-                          WallSeconds creation_time, TableId log_table_id) const;
+  // Whether a range with `state` has a horizon from a round that has settled the log
+  // `log_table_id` beyond `creation_time`.
+  bool has_round_passed(const convergence::RangePurgeState& state, WallSeconds creation_time,
+                        TableId log_table_id) const;
   // Whether a mutation of `batch` may resurrect rows, so that none must be replayed. `record` is
   // the encoded `row`, which the replicas of its write_consistency already have.
   Task<Result<bool>> is_batch_obsolete(const StoredBatch& batch, const RowKey& row, Bytes record);

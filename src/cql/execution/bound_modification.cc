@@ -52,7 +52,7 @@ Result<> BoundModification::bind_json_inputs() {
   return {};
 }
 
-Result<> BoundModification::bind_times(Timestamp timestamp) {
+Result<> BoundModification::bind_times(Timestamp timestamp, TtlOrigin ttl_origin) {
   int64_t ttl_seconds = plan_.table->options.default_ttl_seconds;
   if (plan_.using_plan.ttl) {
     ASSIGN_OR_RETURN(const Value ttl, evaluate_term(*plan_.using_plan.ttl, context_));
@@ -64,13 +64,15 @@ Result<> BoundModification::bind_times(Timestamp timestamp) {
   }
   const WallSeconds now = get_statement_time(context_);
   const auto ttl = static_cast<uint32_t>(ttl_seconds);
-  times_ = {{timestamp, ttl == 0 ? 0 : now + ttl, ttl}, {timestamp, now}};
+  const WallSeconds expiry =
+      std::max(std::min(now, ttl_origin.first_attempt_time) + ttl, ttl_origin.min_expiry);
+  times_ = {{timestamp, ttl == 0 ? 0 : expiry, ttl}, {timestamp, now}};
   return {};
 }
 
-Result<> BoundModification::bind_values(Timestamp timestamp) {
+Result<> BoundModification::bind_values(Timestamp timestamp, TtlOrigin ttl_origin) {
   if (plan_.json) RETURN_IF_ERROR(bind_json_inputs());
-  RETURN_IF_ERROR(bind_times(timestamp));
+  RETURN_IF_ERROR(bind_times(timestamp, ttl_origin));
   ASSIGN_OR_RETURN(keys_, evaluate_partition_keys(plan_.restrictions, context_));
   if (plan_.scope == Scope::range_deletion) {
     ASSIGN_OR_RETURN(deleted_ranges_, evaluate_clustering_ranges(plan_.restrictions, context_));

@@ -7,6 +7,12 @@
 
 namespace widecore::cql {
 
+// For a request that repeats an earlier attempt. By default a TTL counts from the statement's time.
+struct TtlOrigin {
+  WallSeconds first_attempt_time = UINT32_MAX;
+  WallSeconds min_expiry = 0;
+};
+
 // An INSERT, UPDATE or DELETE with its values. It encodes the change to each selected partition.
 // Errors of all functions: invalid_argument.
 class BoundModification {
@@ -17,7 +23,7 @@ class BoundModification {
       : plan_(plan), context_(context), list_segments_(list_segments) {}
 
   // Must be called first.
-  Result<> bind_values(Timestamp timestamp);
+  Result<> bind_values(Timestamp timestamp, TtlOrigin ttl_origin = {});
 
   bool has_ttl() const { return times_.liveness.ttl_seconds != 0; }
   // Empty if the statement selects no row.
@@ -31,7 +37,7 @@ class BoundModification {
 
  private:
   Result<> bind_json_inputs();
-  Result<> bind_times(Timestamp timestamp);
+  Result<> bind_times(Timestamp timestamp, TtlOrigin ttl_origin);
   void add_exact_keys(Bytes prefix, CellCollector& collector) const;
   Result<> append_rows(ByteBuffer& output, size_t max_bytes, Bytes current_entries);
 

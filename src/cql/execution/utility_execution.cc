@@ -126,6 +126,7 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
   if (is_destructive && session.poll_end_of_input && session.poll_end_of_input()) {
     std::atomic_ref(session.has_input_ended).store(true);
   }
+  const Duration connection_age = get_monotonic_time() - session.connect_time;
   const auto precondition = [&, login = session.login](const Schema& schema) -> Result<> {
     RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtProposal));
     if (is_destructive) RETURN_IF_ERROR(check_client_is_waiting(session));
@@ -137,7 +138,7 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
                                               response);
   }
   co_return co_await change_schema(services, *schema_statement, plan.keyspace, precondition,
-                                   {client_timestamp, arrival.latest}, response);
+                                   {client_timestamp, arrival.latest, connection_age}, response);
 }
 
 }  // namespace widecore::cql

@@ -26,6 +26,20 @@ std::optional<Duration> find_outdated_wall_offset(Timestamp timestamp, ArrivalIn
   return offset;
 }
 
+// An expired cell hides older ones, so it must not be purgeable before all replicas have it. The
+// horizon of a round that misses a write is at least `purge_margin` before `time.earliest`.
+TtlOrigin find_ttl_origin(const WriteTime& time, ArrivalInterval arrival, Duration purge_margin) {
+  if (arrival.first_attempt_time >= arrival.latest) [[likely]]
+    return {};
+  const int64_t first_attempt_time =
+      get_wall_microseconds() - to_microseconds(get_cached_time() - arrival.first_attempt_time);
+  const auto convert_time = [](int64_t microseconds) -> WallSeconds {
+    return std::max<int64_t>(0, microseconds / 1'000'000);
+  };
+  return {convert_time(first_attempt_time),
+          convert_time(time.earliest - to_microseconds(purge_margin / 2))};
+}
+
 // Evaluates the statements of one request into mutations, and then applies them.
 class WriteSet {
  public:
@@ -34,6 +48,7 @@ class WriteSet {
            Response& response)
       : services_(services),
         time_(services.write_times.estimate_time(arrival, default_timestamp, client)),
+        ttl_origin_(find_ttl_origin(time_, arrival, services.options.purge_margin)),
         outdated_wall_offset_(find_outdated_wall_offset(time_.assigned_timestamp, arrival)),
         context_{arena_, time_.latest, &services.uuid_generator},
         consistency_(consistency),
@@ -88,7 +103,8 @@ class WriteSet {
   Result<> bind_modification(const ModificationPlan& plan, BoundModification& modification) {
     RETURN_IF_ERROR(clock_status_);
     ASSIGN_OR_RETURN(const std::optional<Timestamp> timestamp, apply_using_clause(plan.using_plan));
-    RETURN_IF_ERROR(modification.bind_values(timestamp.value_or(time_.assigned_timestamp)));
+    RETURN_IF_ERROR(
+        modification.bind_values(timestamp.value_or(time_.assigned_timestamp), ttl_origin_));
     mutations_.record_timestamp(timestamp.value_or(time_.assigned_timestamp));
     if (plan.json) mutations_.record_json_insert();
     if (timestamp && !modification.has_ttl()) return {};
@@ -122,6 +138,7 @@ class WriteSet {
   ExecutionServices& services_;
   ValueArena arena_;
   const WriteTime time_;
+  const TtlOrigin ttl_origin_;
   ListSegmentGenerator list_segments_{time_.assigned_timestamp};
   Result<> clock_status_ = services_.cluster.get_clock_gate().check_local_clock();
   // Of the clock that gave `time_`, which may step again while the write waits.

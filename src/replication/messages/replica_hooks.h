@@ -62,6 +62,14 @@ class PurgeHooks {
                                   const MutationStamp& /*stamp*/) const {
     return {};
   }
+  // Called after it while may_lack_floors() holds.
+  virtual Result<> check_write_age(const PartitionKey& /*key*/, Bytes /*partition*/,
+                                   const MutationStamp& /*stamp*/) const {
+    return {};
+  }
+  // Whether the metadata may be from a disk that precedes a confirmed timestamp floor.
+  bool may_lack_floors() const { return may_lack_floors_; }
+  void set_may_lack_floors(bool may_lack_floors) { may_lack_floors_ = may_lack_floors; }
   // The latest creation time that the commit log may record for a client's write. A later one would
   // let its replay pass the fence of a deletion that followed it.
   virtual WallSeconds get_max_creation_time() const { return UINT32_MAX; }
@@ -78,6 +86,9 @@ class PurgeHooks {
     return normalize_partition(
         partition, std::max(rule.replicated_horizon, get_purge_horizon(table_id, token)), rule);
   }
+
+ private:
+  bool may_lack_floors_ = false;
 };
 
 }  // namespace widecore::replication

@@ -50,6 +50,10 @@ LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaD
 Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
                                                storage::WriteListener* listener) {
   RETURN_IF_ERROR(purge_hooks_->admit_mutation(write.mutation.key, write.metadata.stamp));
+  if (purge_hooks_->may_lack_floors() && recovery_hooks_->should_retain_backlog()) [[unlikely]] {
+    RETURN_IF_ERROR(purge_hooks_->check_write_age(write.mutation.key, write.mutation.partition,
+                                                  write.metadata.stamp));
+  }
   encoded_metadata_.clear();
   if (const WallSeconds max_time = purge_hooks_->get_max_creation_time();
       write.metadata.stamp.creation_time <= max_time) [[likely]] {

@@ -134,7 +134,8 @@ Result<> CqlConnection::handle_control_message(const FrameHeader& header, Bytes 
     const Uuid& cluster_id = services_.cluster.get_metadata()->get_topology().cluster_id;
     protocol::append_supported_frame(socket_.get_output(), header.stream,
                                      {services_.options.sharding, protocol::kRateLimitErrorCode,
-                                      compute_hash(format_uuid(cluster_id))});
+                                      compute_hash(format_uuid(cluster_id)),
+                                      to_microseconds(get_monotonic_time().time_since_epoch())});
     return {};
   }
   if (!handshake_.is_complete()) return handshake_.handle_message(header, message);

@@ -24,6 +24,7 @@ Result<> Handshake::handle_message(const protocol::FrameHeader& header, Bytes me
     return {};
   }
   ASSIGN_OR_RETURN(startup_options_, protocol::decode_startup(message));
+  session_.connect_time = get_monotonic_time();
   session_.client_clock.connect_time = get_wall_microseconds();
   session_.statement_id_kind = cql::select_statement_id_kind(startup_options_.driver_name);
   session_.marker_refresh = cql::MarkerRefresh(startup_options_.driver_name,

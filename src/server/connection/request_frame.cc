@@ -1,5 +1,7 @@
 #include "server/connection/request_frame.h"
 
+#include "protocol/handshake.h"
+
 namespace widecore::server {
 
 Result<> check_frame_boundary(const protocol::FrameHeader& header, size_t max_body_size) {
@@ -49,6 +51,23 @@ Result<Bytes> get_message(const QueuedRequest& request) {
   ASSIGN_OR_RETURN(const protocol::FrameBody parts,
                    protocol::split_frame_body(request.header, request.body));
   return parts.message;
+}
+
+Result<> read_first_attempt_time(QueuedRequest& request) {
+  ASSIGN_OR_RETURN(const protocol::FrameBody parts,
+                   protocol::split_frame_body(request.header, request.body));
+  const std::optional<Bytes> value =
+      protocol::find_custom_payload_value(parts.custom_payload, protocol::kFirstAttemptPayloadKey);
+  if (!value) return {};
+  if (value->size() != sizeof(int64_t)) {
+    return make_error(ErrorCode::protocol_error, "custom payload {} has {} bytes; expected {}",
+                      protocol::kFirstAttemptPayloadKey, value->size(), sizeof(int64_t));
+  }
+  // No TTL is longer, and the difference of two such times does not overflow.
+  constexpr int64_t kLimit = to_microseconds(std::chrono::years(100));
+  request.socket_arrival.first_attempt_time =
+      MonotonicTime(std::clamp(load_big_endian<int64_t>(value->data()), -kLimit, kLimit) * 1us);
+  return {};
 }
 
 }  // namespace widecore::server

@@ -4,6 +4,7 @@
 #include "convergence/purge/purge_gate.h"
 #include "convergence/recovery/recovery_gate.h"
 #include "model/merge.h"
+#include "model/partition_transform.h"
 #include "runtime/unix_time.h"
 #include "simulation/framework/statements.h"
 #include "storage/store.h"
@@ -15,6 +16,29 @@ std::string merge_versions(std::initializer_list<Bytes> versions, WallSeconds ho
   ByteBuffer merged;
   merge_partitions(std::span(versions.begin(), versions.size()), merged, {horizon});
   return std::string(merged.view());
+}
+
+std::string remove_tombstones(Bytes partition) {
+  return std::string(
+      transform_partition(parse_partition(partition), {[](Cell& cell) { return !cell.is_deleted; },
+                                                       [](Tombstone) { return Tombstone(); },
+                                                       [](Liveness marker) { return marker; }})
+          .view());
+}
+
+// Whether `version` lacks a tombstone of `source` that is from before `horizon` and above `floor`.
+bool lacks_retained_tombstone(Bytes version, Bytes source, WallSeconds horizon, Timestamp floor) {
+  const auto is_retained = [&](Tombstone tombstone) {
+    return tombstone.deletion_time < horizon && tombstone.timestamp > floor;
+  };
+  const ByteBuffer tombstones = transform_partition(
+      parse_partition(source),
+      {[&](Cell& cell) {
+         return cell.is_deleted && is_retained({cell.liveness.timestamp, cell.liveness.expiry});
+       },
+       [&](Tombstone tombstone) { return is_retained(tombstone) ? tombstone : Tombstone(); },
+       [](Liveness) { return Liveness(); }});
+  return merge_versions({version, tombstones}, 0) != merge_versions({version}, 0);
 }
 
 // Returns the latest expiry of a row marker or a regular cell whose value was dropped, or 0.
@@ -45,6 +69,11 @@ bool is_serving_replica(server::CoreServices& services, const PartitionKey& key)
 
 Result<> PurgeChecker::check_replicas() {
   const auto previous = std::exchange(samples_, std::make_shared<SamplesByPartition>());
+  for (const size_t node : cluster_.list_active_nodes()) {
+    if (!cluster_.is_serving(node)) continue;
+    const Schema& schema = cluster_.get_first_core(node).cluster->get_metadata()->get_schema();
+    max_floor_ = std::max(max_floor_, schema.timestamp_floors->get_max_floor());
+  }
   for (const auto& [partition, samples] : *previous) {
     for (const Sample& holder : samples) {
       // A horizon is two margins behind a clock, and each exceeds twice the skew by a second.
@@ -57,9 +86,19 @@ Result<> PurgeChecker::check_replicas() {
       for (const Sample& other : samples) {
         if (holder.topology_epoch != other.topology_epoch) continue;
         const WallSeconds horizon = std::max(holder.horizon, other.horizon);
+        if (settings_.has_late_writes && lacks_retained_tombstone(other.partition, holder.partition,
+                                                                  other.horizon, max_floor_)) {
+          return make_error(
+              ErrorCode::internal,
+              "node{} has purged a tombstone of partition {} above the timestamp floor {}",
+              other.node, partition, max_floor_);
+        }
         const std::string purged = merge_versions({holder.partition}, horizon);
-        if (merge_versions({purged, other.partition}, horizon) ==
-            merge_versions({holder.partition, other.partition}, horizon)) {
+        const std::string actual = merge_versions({purged, other.partition}, horizon);
+        const std::string expected = merge_versions({holder.partition, other.partition}, horizon);
+        // A late deletion is accepted below a purged one, and so is stored on some replicas only.
+        if (actual == expected || (settings_.has_late_writes &&
+                                   remove_tombstones(actual) == remove_tombstones(expected))) {
           continue;
         }
         return make_error(ErrorCode::internal,

@@ -36,6 +36,7 @@ class PurgeChecker {
   const Settings& settings_;
   // Shared with the reads, which may end late or never.
   std::shared_ptr<SamplesByPartition> samples_ = std::make_shared<SamplesByPartition>();
+  Timestamp max_floor_ = kMissingTimestamp;  // The highest that any node has had.
 };
 
 }  // namespace widecore::simulation

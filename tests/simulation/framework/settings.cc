@@ -154,6 +154,10 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   if (settings.has_fast_purging) {
     settings.has_constant_repair = random.draw_bool(0.4);
     settings.gc_grace_seconds = draw_element(random, {0, 0, 3600});
+    settings.has_late_writes =
+        settings.gc_grace_seconds == 0 && settings.has_fault(FaultKind::client_partition);
+    // An expired cell hides an older write only until its purge, which the history does not show.
+    if (settings.has_late_writes) settings.ttl_fraction = 0;
   }
   // The copy leaves the later draws of each seed as they are.
   Random ring_random = random;

@@ -80,6 +80,8 @@ struct Settings {
   Duration max_clock_skew{};
   // Purge rounds run constantly, with a margin of seconds.
   bool has_fast_purging = false;
+  // Writes arrive after newer deletions have become purgeable.
+  bool has_late_writes = false;
   // So does automatic repair. Otherwise all rounds rely on delivery cursors.
   bool has_constant_repair = false;
   // Of the main table. Within it, expired values are dropped and dead blocks are skipped.

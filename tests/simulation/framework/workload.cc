@@ -12,6 +12,7 @@ namespace {
 
 // Timestamps are in the past by up to this much, so their order differs from the order of arrival.
 constexpr int64_t kMaxTimestampLagUs = 3000;
+constexpr int64_t kMaxLateWriteAgeUs = to_microseconds(40s);
 constexpr size_t kMaxPageCount = 1000;
 
 }  // namespace
@@ -52,7 +53,9 @@ Task<> Workload::run_operation(Burst burst, int partition) {
     return clients_[random.draw_below(clients_.size())];
   };
   if (random.draw_bool(burst.write_fraction)) {
-    co_await run_write(draw_client(), partition, draw_consistency());
+    const bool is_late = settings_.has_late_writes && get_random().draw_bool(0.3);
+    co_await run_write(draw_client(), partition, draw_consistency(),
+                       is_late ? kMaxLateWriteAgeUs : kMaxTimestampLagUs);
     // A read that starts at the acknowledgement is the most likely one to miss the write.
     if (burst.write_fraction == 1 || random.draw_bool(0.7)) co_return;
   }
@@ -66,7 +69,7 @@ Task<> Workload::run_operation(Burst burst, int partition) {
 Task<bool> Workload::access_all_partitions(ConsistencyLevel consistency) {
   for (int partition = 0; partition < settings_.partition_count; ++partition) {
     for (Client& client : clients_) {
-      if (!co_await run_write(client, partition, consistency)) co_return false;
+      if (!co_await run_write(client, partition, consistency, kMaxTimestampLagUs)) co_return false;
       if (!co_await run_read(client, make_partition_read(settings_, partition), consistency)) {
         co_return false;
       }
@@ -101,11 +104,12 @@ Task<bool> Workload::change_schema() {
   co_return result.has_value();
 }
 
-Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel consistency) {
+Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel consistency,
+                               int64_t max_lag_us) {
   auto [statement, write] =
       draw_write_statement(get_random(), settings_, partition, history_.get_write_count());
   client::RequestOptions options = make_request_options(consistency);
-  options.timestamp = write.timestamp = draw_timestamp();
+  options.timestamp = write.timestamp = draw_timestamp(max_lag_us);
   // A repeated write with a TTL would expire later than the acknowledgement implies.
   options.is_idempotent = write.ttl == 0s && get_random().draw_bool(0.5);
   write.replica_count = count_replicas(consistency);
@@ -249,8 +253,8 @@ int Workload::count_replicas(ConsistencyLevel consistency) const {
   return consistency == all ? settings_.replication_factor : settings_.replication_factor / 2 + 1;
 }
 
-int64_t Workload::draw_timestamp() {
-  int64_t timestamp = get_wall_microseconds() - get_random().draw_below(kMaxTimestampLagUs);
+int64_t Workload::draw_timestamp(int64_t max_lag_us) {
+  int64_t timestamp = get_wall_microseconds() - get_random().draw_below(max_lag_us);
   while (!used_timestamps_.insert(timestamp).second) ++timestamp;
   return timestamp;
 }

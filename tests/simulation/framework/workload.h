@@ -59,7 +59,8 @@ class Workload {
   using RowsByPartition = std::vector<std::pair<int, std::vector<ResultRow>>>;
 
   Task<> run_operation(Burst burst, int partition);
-  Task<bool> run_write(Client& client, int partition, ConsistencyLevel consistency);
+  Task<bool> run_write(Client& client, int partition, ConsistencyLevel consistency,
+                       int64_t max_lag_us);
   Task<bool> run_read(Client& client, ReadStatement read, ConsistencyLevel consistency);
   Task<Result<client::ResultSet>> execute_statement(Client& client, const Statement& statement,
                                                     const client::RequestOptions& options);
@@ -70,7 +71,7 @@ class Workload {
   client::RequestOptions make_request_options(ConsistencyLevel consistency) const;
   ConsistencyLevel draw_consistency() const;
   int count_replicas(ConsistencyLevel consistency) const;
-  int64_t draw_timestamp();
+  int64_t draw_timestamp(int64_t max_lag_us);
 
   const Settings& settings_;
   History& history_;

@@ -152,6 +152,9 @@ class BatchPurgeTest : public testing::Test {
   // Purges what the running nodes can purge. Returns whether all ranges were repaired.
   bool repair_and_compact(int compacted_node_count = kNodeCount) {
     simulation_.run_for(3 * kMargin);
+    // Tombstones in SSTables raise the timestamp floor, which later rounds confirm.
+    compact_nodes(compacted_node_count);
+    simulation_.run_for(7 * kMargin);
     const auto summary = simulation_.run_task(
         *machines_[0], [&] { return nodes_[0]->get_repair_scheduler().synchronize_ring({}); });
     compact_nodes(compacted_node_count);
@@ -172,7 +175,7 @@ class BatchPurgeTest : public testing::Test {
     }
     simulation_.run_for(delay);
   }
-  // Makes node 0 lead rounds without regard to batches, as nodes of earlier releases do.
+  // Makes node 0 lead rounds without regard to batches, as release 0.1.0 did.
   void ignore_batches_in_rounds(WallSeconds lag_seconds = 0) {
     simulation_.run_task(*machines_[0], [&] {
       nodes_[0]->get_services().purge->set_settle_function(
@@ -364,6 +367,7 @@ TEST_F(BatchPurgeTest, RecordOnAReturningDiskResurrectsNothingAfterTheGracePerio
         fail_settling({1, 2, 3});
         restart_stopped_nodes();
         deleted_keys = delete_even_partitions();
+        compact_nodes();
         simulation_.run_for(30s);
         compact_nodes();
         ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 3600"));
@@ -375,8 +379,7 @@ TEST_F(BatchPurgeTest, RecordOnAReturningDiskResurrectsNothingAfterTheGracePerio
   EXPECT_GE(count_discarded_mutations(), kPartitionCount);
 }
 
-// A known issue: only the arrival time of a batch is compared with the purge horizon.
-TEST_F(BatchPurgeTest, KnownIssueRecordWithOldTimestampsOnAReturningDiskResurrectsRows) {
+TEST_F(BatchPurgeTest, RecordWithOldTimestampsOnAReturningDiskResurrectsNothing) {
   ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 90"));
   const Timestamp timestamp =
       simulation_.run_task(*machines_[0], get_wall_microseconds) + to_microseconds(1h);
@@ -393,8 +396,8 @@ TEST_F(BatchPurgeTest, KnownIssueRecordWithOldTimestampsOnAReturningDiskResurrec
       },
       /*batch_count=*/24);
   restart_stopped_nodes();
-  const int resurrected_row_count = count_rows("b > 0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resurrected_row_count, 0), "resurrected_row_count");
+  EXPECT_EQ(count_rows("b > 0"), 0);
+  EXPECT_GE(count_discarded_mutations(), kPartitionCount);
 }
 
 // The rounds read the batch logs from a copy of the data directory that lacks the records.
@@ -414,32 +417,20 @@ TEST_F(BatchPurgeTest, RecordOnADiskThatReturnsAfterSomeRoundsIsAppliedNowhere) 
   EXPECT_GE(count_discarded_mutations(), kPartitionCount);
 }
 
-TEST_F(BatchPurgeTest, LaterRoundsCompleteTheBatchesOfADiskThatHasReturned) {
+TEST_F(BatchPurgeTest, BatchThatARoundHasPassedIsDroppedWholeWhateverTheGracePeriod) {
   ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 180"));
   // A round in the range of a record would fence that record.
   fail_settling({1, 2, 3, 4});
-  // The periodic replay of the other nodes no longer reads rows of this age.
   hide_records_during([&] { restart_stopped_nodes(70s); });
-  ASSERT_NO_FATAL_FAILURE(interrupt_replay());
-  simulation_.run_for(120s);
-  restart_stopped_nodes();
-  EXPECT_EQ(count_partial_batches(), 0);
-}
-
-// A known issue: a replay cannot tell whether an earlier process has begun its batch.
-TEST_F(BatchPurgeTest, KnownIssueInterruptedReplayStaysPartialAfterTheGracePeriodIsLowered) {
-  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 180"));
-  fail_settling({1, 2, 3, 4});
-  hide_records_during([&] { restart_stopped_nodes(70s); });
-  // The next settling of node 0 could complete the batch.
-  fail_settling({0});
-  ASSERT_NO_FATAL_FAILURE(interrupt_replay());
-  simulation_.run_for(5s);
+  restart_stopped_nodes(0s);
+  for (int step = 0; step < 300; ++step) {
+    ASSERT_FALSE(is_replay_in_first_half());
+    simulation_.run_for(100ms);
+  }
   ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 0"));
-  restart_stopped_nodes();
-  ASSERT_GE(count_discarded_mutations(), kPartitionCount);
-  const int partial_batch_count = count_partial_batches();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(partial_batch_count, 0), "partial_batch_count");
+  simulation_.run_for(30s);
+  EXPECT_EQ(count_rows("b > 0"), 0);
+  EXPECT_GE(count_discarded_mutations(), kPartitionCount);
 }
 
 TEST_F(BatchPurgeTest, FailedSettlingHoldsBackTheRoundsInProgress) {
@@ -526,15 +517,6 @@ TEST_F(BatchPurgeTest, BatchOfACoordinatorWithAFastClockIsCompletedSoon) {
   simulation_.run_for(2s);
   const std::vector<int> batch_ids = leave_batches_unfinished({"k.t"}, 1);
   for (SimulatedMachine* machine : machines_) machine->set_clock_skew(0s);
-  restart_stopped_nodes();
-  expect_row_counts(batch_ids, kPartitionCount);
-}
-
-TEST_F(BatchPurgeTest, BatchPassesTheFenceOfAnEarlierReleaseWithinTheGracePeriod) {
-  ASSERT_OK(execute_query("ALTER TABLE k.t WITH gc_grace_seconds = 3600"));
-  ignore_batches_in_rounds();
-  const std::vector<int> batch_ids = leave_batches_unfinished();
-  EXPECT_FALSE(repair_and_compact());
   restart_stopped_nodes();
   expect_row_counts(batch_ids, kPartitionCount);
 }

@@ -200,6 +200,27 @@ TEST_F(TimestampFloorTest, ReplicasRefuseAWriteThatWasCheckedAgainstAnEarlierFlo
   EXPECT_THAT(select_values("a"), IsEmpty());
 }
 
+TEST_F(TimestampFloorTest, ReplicaWithADiskFromBeforeTheRaiseStoresNoLateWrite) {
+  SimulatedMachine& machine = cluster.get_machine(2);
+  simulation.run_for(5s);
+  const SimulatedDisk::Snapshot old_disk = machine.get_disk().take_snapshot();
+  delete_partition(start_time_);
+  ASSERT_TRUE(try_purge());
+  machine.cut_power();
+  machine.get_disk().restore_snapshot(old_disk);
+  cluster.isolate_node(2);
+  cluster.start_node(2);
+  ASSERT_TRUE(simulation.run_until([&] { return cluster.is_serving(2); }, 5min));
+  ASSERT_OK(run_on_node(
+      2, [](CoreServices& services) { return services.purge->get_clock().confirm_wall_clock(); }));
+  EXPECT_FALSE(execute_query(2, format_insert("a", start_time_), ConsistencyLevel::one));
+  EXPECT_OK(execute_query(2, format_insert("b", get_time()), ConsistencyLevel::one));
+  cluster.end_isolations();
+  simulation.run_for(2min);
+  EXPECT_THAT(select_values("a"), IsEmpty());
+  EXPECT_THAT(select_values("b"), ElementsAre("value"));
+}
+
 TEST_F(TimestampFloorTest, RebuiltReplicaGetsTheTombstonesAboveTheFloor) {
   write_to_all("ALTER TABLE t WITH max_write_age_seconds = 86400");
   delete_partition(start_time_);

@@ -98,10 +98,10 @@ class RecoveryTest : public RepairFixture {
     EXPECT_EQ(read_from_store(1, key), row_);
   }
 
-  const std::string row_{storage::encode_changes({{.position = storage::make_row_position(0, 0),
-                                                   .liveness = {1},
-                                                   .value = std::string(100, 'v')}})
-                             .view()};
+  std::string row_{storage::encode_changes({{.position = storage::make_row_position(0, 0),
+                                             .liveness = {1},
+                                             .value = std::string(100, 'v')}})
+                       .view()};
 };
 
 TEST_F(RecoveryTest, IntactNodeOfARestartedClusterServesOnceBothOtherReplicasHaveVerifiedIt) {
@@ -662,6 +662,12 @@ class OldDiskBacklogTest : public RecoveryTest, public testing::WithParamInterfa
     configuration_.max_backlog_size = {0};
     configuration_.purge_margin_s = 5s;
     RecoveryTest::SetUp();
+    // An old disk may lack a timestamp floor, so its isolated node refuses old timestamps.
+    const Timestamp timestamp =
+        simulation_.run_task(*machines_[0], get_wall_microseconds) + to_microseconds(1h);
+    row_ = storage::encode_changes(
+               {{.position = storage::make_row_position(0, 0), .liveness = {timestamp}}})
+               .view();
     third_node_id_ = get_node_id(2);
     // The old disk replays this write, which the fence refuses, so it marks both peers for repair.
     ASSERT_OK(write_at_quorum(1, "deleted"));

@@ -649,6 +649,9 @@ TEST_F(MembershipTest, RowsStayDeletedWhenARangeReturnsAfterAPurge) {
   }
   ASSERT_OK(synchronize_ring(0));
   for (size_t index = 0; index < nodes_.size(); ++index) compact_node(index);
+  // The timestamp floor is raised to the flushed tombstones, and confirmed.
+  simulation_.run_for(30min);
+  for (size_t index = 0; index < nodes_.size(); ++index) compact_node(index);
   const auto expect_nothing_stored = [&] {
     for (size_t index = 0; index < nodes_.size(); ++index) {
       for (int key = 0; key < kKeyCount; ++key) {
