@@ -17,7 +17,7 @@ memory_per_core: 1G
 
 # A node saves its cluster's id in /var/lib/widecore-identity/cluster_id, and then never founds or
 # joins another cluster. Give a machine that replaces a seed the id from `widecore admin status`.
-#cluster_id: 00000000-0000-0000-0000-000000000000
+#cluster_id: 5b1f0c7e-3a52-4d69-9c41-7e2d8a6f40b3
 
 # Different on each node.
 #listen_address: 10.0.0.1

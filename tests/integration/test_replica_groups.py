@@ -165,7 +165,10 @@ def test_tombstones_at_group_tokens_are_purged(start_cluster: StartCluster) -> N
     cluster = start_cluster(ClusterOptions(node_count=6, cores_per_node=1, settings=settings))
     session = cluster.open_session()
     create_keyspace(session, "ks")
-    session.execute("CREATE TABLE keys (key blob PRIMARY KEY) WITH gc_grace_seconds = 0")
+    session.execute(
+        "CREATE TABLE keys (key blob PRIMARY KEY)"
+        " WITH gc_grace_seconds = 0 AND max_write_age_seconds = 0"
+    )
     tokens = list_boundary_tokens(session)
     execute_for_tokens(session, "INSERT INTO keys (key) VALUES (?)", tokens)
     execute_for_tokens(session, "DELETE FROM keys WHERE key = ?", tokens)
