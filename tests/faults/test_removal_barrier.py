@@ -33,7 +33,7 @@ def test_drop_times_out_while_a_quorum_lacks_it(
     stale_node = cluster.nodes[2]
     with (
         block_links(list_links_between([stale_node], cluster.nodes)),
-        pytest.raises(Exception, match=f"{stale_node.address}:7000 .has not confirmed"),
+        pytest.raises(Exception, match=f"have not confirmed it.*{stale_node.address}:7000"),
     ):
         session.execute("DROP TABLE records")
     cluster.open_session(cluster.nodes[0]).execute("DROP TABLE IF EXISTS ks.records")

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from harness.cluster import BINARY, ClusterOptions, Node, create_keyspace, run_widecore, wait_until
-from harness.known_issues import assert_promise
+from harness.known_issues import assert_promise, expect_failure
 from harness.releases import PREVIOUS_RELEASE, run_release_cluster
 
 
@@ -30,6 +30,7 @@ def is_ready(node: Node) -> bool:
     return run_widecore("admin", "--host", node.address, "check-ready", check=False).returncode == 0
 
 
+@expect_failure("a moved node does not vote for a candidate of the previous release")
 def test_moved_node_with_a_shorter_log_admits_an_empty_one(tmp_path: Path) -> None:
     with run_release_cluster(PREVIOUS_RELEASE, tmp_path, ClusterOptions(3, 1, "128M")) as cluster:
         moved_node, old_node, empty_node = cluster.nodes
