@@ -47,7 +47,7 @@ last-write-wins for later writes with older timestamps, which backfills rely on.
 - The random simulation catches purging without a repair (planted bug `purge_without_repair`, seed
   89). It missed a removed time fence in 600 seeds: a seed lasts about 9 virtual seconds, and the
   fence matters only if a write is delayed across a whole round and a compaction. The directed tests
-  in `tests/unit/purge` cover the fences.
+  in `tests/simulation/purge` cover the fences.
 
 ## Rounds without a repair
 
@@ -98,7 +98,7 @@ These are single runs of a development build on a busy machine, with `purge_marg
 
 Planted violations: the simulation catches a round without delivery (seed 4 of `replica_divergence`) and a value dropped by the
 local clock (seed 6). The first was missed until a divergence could outlast both margins. In a few hundred seeds it missed the removal of a whole
-expired cell and a skip by the local clock. The tests in `tests/unit/purge` catch those two, and a skip over another run's rows.
+expired cell and a skip by the local clock. The tests in `tests/simulation/purge` catch those two, and a skip over another run's rows.
 
 ## A plateau of disk use on a slow disk
 

@@ -1,10 +1,10 @@
 #include "cluster/cluster_controller.h"
 
 #include "base/logging.h"
-#include "cluster/fingerprint_loop.h"
-#include "cluster/quorum_recovery.h"
-#include "cluster/replica_sets.h"
-#include "cluster/voter_policy.h"
+#include "cluster/membership/fingerprint_loop.h"
+#include "cluster/membership/replica_sets.h"
+#include "cluster/metadata_log/quorum_recovery.h"
+#include "cluster/metadata_log/voter_policy.h"
 #include "model/features.h"
 #include "runtime/metrics.h"
 #include "runtime/position_file.h"
@@ -35,7 +35,7 @@ bool has_moved(const NodeInfo& member, const NodeIdentity& identity, const Socke
 
 ClusterController::Member::Member(ClusterController& controller, StoredNodeState stored,
                                   NodeId local_node_id)
-    : replica(std::move(*stored.metadata), std::move(stored.removals), controller.transport_,
+    : replica(std::move(*stored.metadata), std::move(stored.pending_changes), controller.transport_,
               controller.storage_, *controller.publisher_),
       fork_detector(controller.rpc_, replica),
       failure_detector(controller.options_.failure_detector, local_node_id, controller.transport_,
@@ -86,10 +86,10 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
            format_uuid(stored.metadata->topology->cluster_id), stored.metadata->epoch);
 
   publisher_.emplace(std::move(services_by_core), local_node_id);
-  if (is_new_member) stored.removals.reset();  // They do not belong to the fetched metadata.
-  const std::set<TableId> held_tables =
-      stored.removals.value_or(PendingRemovals()).list_held_tables(*stored.metadata->schema);
-  co_await publisher_->publish_metadata(*stored.metadata, held_tables);
+  if (is_new_member) stored.pending_changes.reset();  // They do not belong to the fetched metadata.
+  const std::set<TableId> blocked_tables = stored.pending_changes.value_or(PendingSchemaChanges())
+                                               .list_blocked_tables(*stored.metadata->schema);
+  co_await publisher_->publish_metadata(*stored.metadata, blocked_tables);
   const bool is_incarnation_new = stored.is_incarnation_new;
   const bool is_metadata_outdated = stored.is_metadata_outdated;
   identity_ = stored.identity;
@@ -131,7 +131,7 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   while (is_metadata_outdated && !co_await member_->log_client.catch_up_with_log()) {
     log_warning("waiting for the metadata quorum, because the local metadata was lost");
   }
-  // An old disk may lack a removal that this node has confirmed. With that metadata, it would
+  // An old disk may lack a schema change that this node has confirmed. With that metadata, it would
   // acknowledge the writes of a stale coordinator.
   co_await (is_new_member ? wait_for_voters() : publisher_->admit_peers());
   co_return Result<>();

@@ -3,10 +3,10 @@
 #include <optional>
 #include <set>
 
-#include "cluster/cluster_formation.h"
-#include "cluster/fork_detector.h"
-#include "cluster/log_client.h"
-#include "cluster/membership_manager.h"
+#include "cluster/membership/cluster_formation.h"
+#include "cluster/membership/membership_manager.h"
+#include "cluster/metadata_log/fork_detector.h"
+#include "cluster/metadata_log/log_client.h"
 
 namespace widecore::cluster {
 

@@ -109,7 +109,7 @@ Task<bool> ClusterService::wait_for_epoch(Epoch epoch, MonotonicTime deadline) c
 }
 
 Task<bool> ClusterService::wait_for_table_release(TableId table_id, MonotonicTime deadline) const {
-  while (is_table_held(table_id)) {
+  while (is_table_blocked(table_id)) {
     if (!co_await metadata_changed_.wait_until(deadline)) co_return false;
   }
   co_return true;
@@ -191,8 +191,8 @@ void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> met
   for (size_t id = 0; id < node_count; ++id) refresh_status(id);
 }
 
-void ClusterService::install_held_tables(const std::set<TableId>& held_tables) {
-  held_tables_ = held_tables;
+void ClusterService::install_blocked_tables(const std::set<TableId>& blocked_tables) {
+  blocked_tables_ = blocked_tables;
   metadata_changed_.notify_all();
 }
 

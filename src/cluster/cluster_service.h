@@ -8,9 +8,9 @@
 
 #include "cluster/cluster_metadata.h"
 #include "cluster/cluster_options.h"
-#include "cluster/node_status.h"
-#include "cluster/statement_order.h"
-#include "cluster/topology_change.h"
+#include "cluster/membership/node_status.h"
+#include "cluster/membership/topology_change.h"
+#include "cluster/schema/statement_order.h"
 #include "runtime/synchronization.h"
 #include "runtime/task.h"
 
@@ -83,19 +83,20 @@ class ClusterService {
   // Applies `change` exactly once, linearizably. Also if the change is rejected, this completes
   // only when all local cores have applied the log up to it, and the live peers have too or
   // schema_agreement_timeout has expired. It also waits until no quorum can use a definition
-  // that this change, or an earlier one of the same tables, has ended: see RemovalBarrier.
+  // that this change, or an earlier one of the same tables, has ended: see SchemaBarrier.
   // Errors: those of `precondition` and of apply_schema_change(), unchanged.
-  //         invalid_configuration: see apply_schema_change() in cluster/topology_change.h.
-  //         unavailable: nothing was applied: no metadata quorum, too few replicas, or a DROP or
-  //         TRUNCATE whose `origin` shows that a later statement has overtaken it.
-  //         timeout: the change may or may not be applied, or too few replicas confirmed a removal.
+  //         invalid_configuration: see apply_schema_change() in
+  //         cluster/membership/topology_change.h. unavailable: nothing was applied: no metadata
+  //         quorum, too few replicas, or a DROP or TRUNCATE whose `origin` shows that a later
+  //         statement has overtaken it. timeout: the change may or may not be applied, or too few
+  //         replicas confirmed it.
   Task<Result<>> change_schema(SchemaChange change, SchemaPrecondition precondition = {},
                                StatementOrigin origin = {});
 
   // Whether this core has a TableChange::redefinition of the table, but some quorum may still
   // accept the old definition. No request for the table may start meanwhile.
-  bool is_table_held(TableId table_id) const { return held_tables_.contains(table_id); }
-  // Returns false if the table is still held at `deadline`.
+  bool is_table_blocked(TableId table_id) const { return blocked_tables_.contains(table_id); }
+  // Returns false if the table is still blocked at `deadline`.
   Task<bool> wait_for_table_release(TableId table_id, MonotonicTime deadline) const;
 
   // Applies `change` exactly once, and completes when all local cores have it.
@@ -160,7 +161,7 @@ class ClusterService {
   friend class CorePublisher;
 
   void install_metadata(std::shared_ptr<const ClusterMetadata> metadata);
-  void install_held_tables(const std::set<TableId>& held_tables);
+  void install_blocked_tables(const std::set<TableId>& blocked_tables);
   void install_history(const rpc::LogHistory& history);
   void install_addresses(const Topology& topology, NodeId local_node_id);
   void admit_peers();
@@ -173,7 +174,7 @@ class ClusterService {
   ClusterController* controller_ = nullptr;              // Core 0's; used only there.
   std::shared_ptr<const ClusterMetadata> metadata_;
   std::shared_ptr<const ClusterMetadata> initial_metadata_;
-  std::set<TableId> held_tables_;
+  std::set<TableId> blocked_tables_;
   bool admits_peers_ = false;  // See CorePublisher::admit_peers().
   mutable ConditionVariable metadata_changed_;
   std::vector<NodeStatus> statuses_;  // By NodeId, for the nodes of metadata_.

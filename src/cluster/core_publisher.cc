@@ -30,7 +30,7 @@ Task<std::shared_ptr<const Schema>> copy_schema(const Schema& source, const Sche
 }  // namespace
 
 Task<> CorePublisher::publish_metadata(const MetadataState& state,
-                                       const std::set<TableId>& held_tables) {
+                                       const std::set<TableId>& blocked_tables) {
   const auto published = services_by_core_[0]->get_metadata();
   const bool is_schema_new = !published ||
                              published->get_schema().change_count != state.schema->change_count ||
@@ -56,7 +56,7 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state,
         local_node_id_);
     co_await metadata->compute_placement(previous.get());
     co_await yield_if_needed();
-    service.install_held_tables(held_tables);
+    service.install_blocked_tables(blocked_tables);
     service.install_history(state.history);
     service.install_metadata(std::move(metadata));
     co_await yield_if_needed();
@@ -64,9 +64,9 @@ Task<> CorePublisher::publish_metadata(const MetadataState& state,
   });
 }
 
-Task<> CorePublisher::publish_held_tables(const std::set<TableId>& held_tables) {
+Task<> CorePublisher::publish_blocked_tables(const std::set<TableId>& blocked_tables) {
   co_await run_on_all_cores(
-      [&] { services_by_core_[get_core_id()]->install_held_tables(held_tables); });
+      [&] { services_by_core_[get_core_id()]->install_blocked_tables(blocked_tables); });
 }
 
 // A process asks core 0 to fence its predecessor, which no other core may accept by then.

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_service.h"
-#include "cluster/metadata_state.h"
+#include "cluster/metadata_log/metadata_state.h"
 #include "runtime/synchronization.h"
 
 namespace widecore::cluster {
@@ -16,9 +16,11 @@ class CorePublisher {
       : services_by_core_(std::move(services_by_core)), local_node_id_(local_node_id) {}
 
   // These complete when all cores have their arguments. Calls must not overlap.
-  Task<> publish_metadata(const MetadataState& state, const std::set<TableId>& held_tables);
-  Task<> publish_held_tables(const std::set<TableId>& held_tables);
-  const std::set<TableId>& get_held_tables() const { return services_by_core_[0]->held_tables_; }
+  Task<> publish_metadata(const MetadataState& state, const std::set<TableId>& blocked_tables);
+  Task<> publish_blocked_tables(const std::set<TableId>& blocked_tables);
+  const std::set<TableId>& get_blocked_tables() const {
+    return services_by_core_[0]->blocked_tables_;
+  }
   // Until this call, the cores exchange only control messages with other nodes. They must have
   // metadata.
   Task<> admit_peers();

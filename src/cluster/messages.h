@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/metadata_state.h"
-#include "cluster/node_status.h"
+#include "cluster/membership/node_status.h"
+#include "cluster/metadata_log/metadata_state.h"
 #include "raft/types.h"
 #include "rpc/verb.h"
 

@@ -14,18 +14,18 @@ class ReadRamp {
  public:
   // Avoids the replica from `start`, which may be in the past, until `end`. Another avoidance
   // during the ramp sets that back by a multiple of its duration. A restart of the ramp would let
-  // occasional stalls keep a healthy replica from ever finishing it. `max_setback` limits that
+  // occasional stalls keep a healthy replica from ever finishing it. `max_penalty` limits that
   // multiple, but not below the duration itself.
   void record_avoidance(MonotonicTime start, MonotonicTime end,
-                        Duration max_setback = kMaxRampDuration) {
+                        Duration max_penalty = kMaxRampDuration) {
     if (end <= avoidance_end_) return;
     const bool is_recurrence = start > avoidance_end_ && start < ramp_end_;
     start = std::max(start, avoidance_end_);
     if (start >= ramp_end_) ramp_duration_ = {};
-    Duration setback = end - start;
-    if (is_recurrence) setback = std::max(setback, std::min(setback * kSetbackFactor, max_setback));
+    Duration penalty = end - start;
+    if (is_recurrence) penalty = std::max(penalty, std::min(penalty * kPenaltyFactor, max_penalty));
     const Duration remaining =
-        std::min(std::max(ramp_end_ - start, Duration()) + setback, kMaxRampDuration);
+        std::min(std::max(ramp_end_ - start, Duration()) + penalty, kMaxRampDuration);
     ramp_duration_ = std::max(ramp_duration_, remaining);
     avoidance_end_ = end;
     ramp_end_ = end + remaining;
@@ -46,7 +46,7 @@ class ReadRamp {
  private:
   static constexpr Duration kMaxRampDuration = 4s;
   // A replica gets all its keys back if it is avoided for less than the inverse share of the time.
-  static constexpr int kSetbackFactor = 32;
+  static constexpr int kPenaltyFactor = 32;
   static constexpr Token kStepCount = 4096;
 
   MonotonicTime avoidance_end_;

@@ -7,7 +7,7 @@
 #include "replication/read/range_scan.h"
 #include "replication/read/read_relay.h"
 #include "replication/replica/read_handler.h"
-#include "replication/request/held_requests.h"
+#include "replication/request/blocked_requests.h"
 
 namespace widecore::replication {
 
@@ -46,11 +46,11 @@ struct Coordinator::Components {
     co_return co_await write_on_owning_core(replica_map, mutation, request, is_replica);
   }
 
-  // Returns the result of `start_request()`, which it calls once the table is no longer held.
+  // Returns the result of `start_request()`, which it calls once the table is no longer blocked.
   template <typename Function>
   std::invoke_result_t<Function> run_after_release(TableId table_id, MonotonicTime deadline,
                                                    Function start_request) {
-    if (!co_await held_requests.wait_for_release(table_id, deadline)) {
+    if (!co_await blocked_requests.wait_for_release(table_id, deadline)) {
       co_return metrics.report_failure(
           {ErrorCode::unavailable,
            "the table waits until a quorum of each of its ranges has saved its last schema change; "
@@ -79,7 +79,7 @@ struct Coordinator::Components {
   ReadHandler read_handler{rpc, local_replica, gate, tracked_read_rule, metrics};
   HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate)};
 
-  HeldRequests held_requests{cluster};
+  BlockedRequests blocked_requests{cluster};
   RequestPlanner planner{cluster, directory, gate, metrics};
   ReadRoundFactory read_rounds{rpc, selector, deliveries, gate, metrics};
   Forwarder forwarder{planner, read_rounds};
@@ -137,7 +137,7 @@ Task<Result<>> Coordinator::validate_write(const ReplicaMap& replica_map, Mutati
 
 Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutation,
                                   RequestOptions options) {
-  if (components_->cluster.is_table_held(mutation.key.table_id)) [[unlikely]] {
+  if (components_->cluster.is_table_blocked(mutation.key.table_id)) [[unlikely]] {
     return components_->run_after_release(
         mutation.key.table_id, options.deadline,
         [=, this, &replica_map] { return write(replica_map, mutation, options); });
@@ -161,7 +161,7 @@ Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutati
 
 Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
                                            const ReadCommand& command, RequestOptions options) {
-  if (components_->cluster.is_table_held(command.key.table_id)) [[unlikely]] {
+  if (components_->cluster.is_table_blocked(command.key.table_id)) [[unlikely]] {
     return components_->run_after_release(command.key.table_id, options.deadline, [&, options] {
       return read(replica_map, command, options);
     });
@@ -174,7 +174,7 @@ Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
 }
 
 std::optional<Task<Result<ReadResult>>> Coordinator::start_read(BatchedRead& read) {
-  if (components_->cluster.is_table_held(read.command.key.table_id)) [[unlikely]] {
+  if (components_->cluster.is_table_blocked(read.command.key.table_id)) [[unlikely]] {
     return Coordinator::read(*read.replica_map, read.command, read.options);
   }
   if (components_->route_read(*read.replica_map, read.command.key.token)) [[likely]] {
@@ -200,7 +200,7 @@ void Coordinator::close_view(Token token, ReadView& view) {
 
 Task<Result<ScanResult>> Coordinator::scan(const ReplicaMap& replica_map,
                                            const ScanCommand& command, RequestOptions options) {
-  if (components_->cluster.is_table_held(command.table_id)) [[unlikely]] {
+  if (components_->cluster.is_table_blocked(command.table_id)) [[unlikely]] {
     return components_->run_after_release(command.table_id, options.deadline, [&, options] {
       return scan(replica_map, command, options);
     });

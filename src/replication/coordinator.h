@@ -35,7 +35,8 @@ class CatchUpService;
 //
 // All arguments, and the bytes that they point to, must stay valid and unchanged until the task
 // ends. `replica_map` is the keyspace's. Every function has these errors:
-//   unavailable       Too few replicas are alive, or the table stayed held (see ClusterService); a
+//   unavailable       Too few replicas are alive, or the table stayed blocked (see ClusterService);
+//   a
 //                     write was applied nowhere.
 //   timeout           Too few replicas answered; a write may or may not be applied.
 //   replica_failure   Replicas reported errors; a write may or may not be applied.
@@ -117,7 +118,7 @@ class Coordinator {
 
   // Catch-up calls `repair_with_peer` after it dropped writes that `peer` may lack, and again, also
   // after a restart, until a call succeeds. Success means that `peer` has synced all that this core
-  // held for it when the call started.
+  // blocked for it when the call started.
   using RepairFunction = std::function<Task<Result<>>(NodeId peer)>;
   void set_repair_function(RepairFunction repair_with_peer);
   // Call if this core or `peer` may hold data that the other lacks and that no commit log tracks:

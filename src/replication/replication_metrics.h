@@ -40,7 +40,7 @@ struct ReplicationMetrics {
   Counter& other_core_requests = register_route("other_core");
   Counter& non_replica_requests = register_route("non_replica_node");
 
-  Counter& classic_reads = register_protocol("classic");
+  Counter& digest_reads = register_protocol("classic");
   Counter& local_tracked_reads = register_protocol("tracked_local");
   Counter& remote_tracked_reads = register_protocol("tracked_remote");
   Counter& view_reads = register_protocol("view");

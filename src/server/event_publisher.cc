@@ -3,7 +3,7 @@
 #include <map>
 
 #include "cluster/cluster_service.h"
-#include "cluster/reachability.h"
+#include "cluster/membership/reachability.h"
 #include "server/cql_server.h"
 
 namespace widecore::server {

@@ -1,6 +1,6 @@
 #include "server/runtime_directory.h"
 
-#include "cluster/node_storage.h"
+#include "cluster/metadata_log/node_storage.h"
 #include "convergence/recovery/recovery_state.h"
 #include "replication/catch_up/cursor_file.h"
 #include "runtime/machine.h"

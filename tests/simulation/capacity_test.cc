@@ -1,7 +1,7 @@
 // Known issues of capacity and latency. Each expected failure is a target that is missed.
 #include <gtest/gtest-spi.h>
 
-#include "simulation/lookup_fixture.h"
+#include "simulation/fixtures/lookup_fixture.h"
 
 namespace widecore::simulation {
 namespace {

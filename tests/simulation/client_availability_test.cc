@@ -6,7 +6,7 @@
 
 #include "cluster/cluster_service.h"
 #include "runtime/core/core.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/fixtures/cluster_fixture.h"
 #include "support/coroutine_test.h"
 
 // A fault or a planned change of one node must not fail requests that the others can serve.
@@ -96,7 +96,7 @@ TEST_F(ClientAvailabilityTest, IgnoresAnotherClusterAtTheAddressOfAMember) {
   // Both clusters have the default name.
   const auto start_foreign_node = [&] {
     server::Configuration configuration;
-    configuration.data_directory = TestCluster::kDataDirectory;
+    configuration.data_directory = SimulatedCluster::kDataDirectory;
     configuration.listen_address = foreign_machine.get_address();
     configuration.seeds = {foreign_machine.get_name()};
     foreign_machine.start_process([configuration]() -> Task<> {

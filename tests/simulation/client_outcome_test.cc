@@ -1,5 +1,5 @@
 #include "model/replica_order.h"
-#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/simulated_cluster.h"
 #include "simulation/framework/workload.h"
 #include "support/coroutine_test.h"
 
@@ -77,7 +77,7 @@ class ClientOutcomeTest : public testing::Test {
                           .max_disk_latency = 100us,
                           .request_timeout = 500ms};
   History history{{}};
-  TestCluster cluster{simulation, settings};
+  SimulatedCluster cluster{simulation, settings};
   SimulatedMachine& client = cluster.get_client_machine();
   // Both are abandoned with the client process.
   Workload& workload = *new Workload(settings, history);

@@ -1,7 +1,7 @@
 // The TTL of a write that client::Session retries or hedges counts from its first attempt.
 #include "model/replica_order.h"
 #include "protocol/handshake.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/fixtures/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "support/coroutine_test.h"
 

@@ -5,7 +5,7 @@
 #include "protocol/handshake.h"
 #include "protocol/request.h"
 #include "runtime/unix_time.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/fixtures/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "support/coroutine_test.h"
 

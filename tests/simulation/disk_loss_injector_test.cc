@@ -51,7 +51,7 @@ class ReadmittedNodeTest : public testing::Test {
   // The injector selects the affected node among this many.
   const Settings loss_settings = make_settings(kReadmittedNode + 1);
   History history{{}};
-  TestCluster cluster{simulation, settings};
+  SimulatedCluster cluster{simulation, settings};
   SimulatedMachine& machine = cluster.get_machine(kReadmittedNode);
   Workload& workload = *new Workload(settings, history);  // Abandoned with the client process.
   ColdKeyWorkload cold_keys{cluster, settings};

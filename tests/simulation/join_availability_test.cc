@@ -1,7 +1,7 @@
 #include "cluster/cluster_service.h"
 #include "protocol/handshake.h"
 #include "protocol/request.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/fixtures/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "support/coroutine_test.h"
 

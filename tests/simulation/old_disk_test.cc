@@ -45,7 +45,7 @@ TEST_P(OldDiskTest, ClientOfANodeWithAnObsoletePlacementMissesNoRow) {
                           .max_disk_latency = 100us,
                           .request_timeout = 500ms};
   History history{{}};
-  TestCluster cluster(simulation, settings);
+  SimulatedCluster cluster(simulation, settings);
   SimulatedMachine& client = cluster.get_client_machine();
   Workload& workload = *new Workload(settings, history);
   ColdKeyWorkload cold_keys(cluster, settings);

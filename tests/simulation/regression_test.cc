@@ -1,6 +1,6 @@
 #include "client/result_set.h"
 #include "convergence/recovery/recovery_service.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/fixtures/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "simulation/framework/replica_divergence.h"
 #include "simulation/framework/replica_inspector.h"
@@ -142,7 +142,7 @@ TEST_F(RegressionTest, WriteThatAStaleNodeAppliedToADroppedTableIsNotReportedAsI
           .message);
   cluster.get_machine(0).resume_process();
   const DirectReply reply = simulation.run_task(client, [&] {
-    spawn([](TestCluster& cluster) -> Task<> {
+    spawn([](SimulatedCluster& cluster) -> Task<> {
       co_await sleep_for(50ms);
       cluster.end_isolations();
     }(cluster));

@@ -1,4 +1,4 @@
-#include "simulation/cluster_fixture.h"
+#include "simulation/fixtures/cluster_fixture.h"
 #include "storage/store.h"
 #include "support/coroutine_test.h"
 

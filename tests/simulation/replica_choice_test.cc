@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "simulation/lookup_fixture.h"
+#include "simulation/fixtures/lookup_fixture.h"
 
 namespace widecore::simulation {
 namespace {

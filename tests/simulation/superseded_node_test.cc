@@ -1,5 +1,5 @@
 #include "client/result_set.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/fixtures/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "support/coroutine_test.h"
 

@@ -117,7 +117,7 @@ Task<Result<>> ClockService::load_state() {
 }
 
 Task<> ClockService::start_service() {
-  WIDECORE_ASSERT(get_status() == ClockStatus::starting && get_purge_fence_);
+  WIDECORE_ASSERT(get_status() == ClockStatus::starting && get_purge_cutoff_);
   const auto metadata = get_cluster().get_metadata();
   initial_node_count_ = metadata->get_nodes().size();
   // A cluster that has never had a table has nothing that a wrong first time could purge.
@@ -253,7 +253,7 @@ ClockReading ClockService::make_reading() const {
       .usable_purge_time = estimator_.find_usable_purge_offset(offset).transform(convert_to_time),
       .is_verified = estimator_.is_verified_offset(offset),
       .purge_time = estimator_.get_purge_time().transform(encode_purge_time),
-      .purge_fence = get_purge_fence_()};
+      .purge_fence = get_purge_cutoff_()};
 }
 
 void ClockService::request_comparison() { comparison_requested_.set(); }
@@ -358,7 +358,7 @@ Task<std::optional<ClockSample>> ClockService::measure_peer(NodeId peer, bool an
 // The purge time of the last round. That round is irreversible, so a lower time would protect
 // nothing, and would turn a brief backward step of the clocks into a lag of the same size.
 Duration ClockService::get_min_purge_offset() const {
-  return convert_to_offset(get_purge_fence_() * 1s + margin_);
+  return convert_to_offset(get_purge_cutoff_() * 1s + margin_);
 }
 
 Task<> ClockService::publish_estimate() {

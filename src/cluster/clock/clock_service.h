@@ -29,9 +29,9 @@ class ClockService {
   ClockService(rpc::RpcService& rpc, std::vector<ClusterService*> cluster_by_core,
                std::string state_path, Duration margin);
 
-  // `get_purge_fence()` returns the time before which this node refuses client writes.
-  void set_fence_function(std::function<WallSeconds()> get_purge_fence) {
-    get_purge_fence_ = std::move(get_purge_fence);
+  // `get_purge_cutoff()` returns the time before which this node refuses client writes.
+  void set_fence_function(std::function<WallSeconds()> get_purge_cutoff) {
+    get_purge_cutoff_ = std::move(get_purge_cutoff);
   }
   // If the file is absent or damaged, the node has no purge time until a peer or the operator
   // supplies one. Errors: unsupported_version.
@@ -90,7 +90,7 @@ class ClockService {
   const std::vector<ClusterService*> cluster_by_core_;
   const std::string state_path_;
   const Duration margin_;
-  std::function<WallSeconds()> get_purge_fence_;
+  std::function<WallSeconds()> get_purge_cutoff_;
   ClockEstimator estimator_{margin_};
   uint64_t estimate_version_ = 0;
 

@@ -349,7 +349,7 @@ Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, Wal
 }
 
 // A node that becomes a replica later learns the holds from the sources of its ranges.
-Task<Result<WallSeconds>> PurgeService::hold_tables(std::vector<TableId> table_ids) {
+Task<Result<WallSeconds>> PurgeService::suspend_purging(std::vector<TableId> table_ids) {
   const PurgeStateRequest request{table_ids};
   while (true) {
     const auto metadata = get_metadata();

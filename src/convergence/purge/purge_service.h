@@ -98,7 +98,7 @@ class PurgeService {
   // If a replica's release has no holds, it returns a time that is past by the clocks of all of
   // them and after all horizons, to which the caller must raise earlier expiry times. Errors: those
   // of fence_writes() and of a replica's filesystem.
-  Task<Result<WallSeconds>> hold_tables(std::vector<TableId> table_ids);
+  Task<Result<WallSeconds>> suspend_purging(std::vector<TableId> table_ids);
   // Returns the greatest state that a replica has of `token`. Errors: as learn_from_peer().
   Task<Result<RangePurgeState>> fetch_range_state(Token token);
   // Call this before the replay of a batch that a settling may have missed, once a quorum has its

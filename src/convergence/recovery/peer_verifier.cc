@@ -46,7 +46,7 @@ Task<> PeerVerifier::start() {
   });
   context_.get_cluster().add_liveness_listener(
       [this](NodeId peer, cluster::Liveness /*old_liveness*/, cluster::Liveness /*liveness*/) {
-        if (peers_.contains(peer)) peers_[peer].has_news.set();
+        if (peers_.contains(peer)) peers_[peer].state_changed.set();
       });
   has_started_.set();
   for (const NodeId peer : list_replica_neighbors(*metadata)) {
@@ -62,7 +62,7 @@ Task<> PeerVerifier::wait_for_first_attempts(MonotonicTime deadline) {
 void PeerVerifier::request_verification(NodeId peer) {
   PeerState& state = peers_[peer];
   state.is_requested = true;
-  state.has_news.set();
+  state.state_changed.set();
   if (!std::exchange(state.is_running, true)) {
     spawn(SchedulingClass::system, run_verification(peer));
   }
@@ -73,10 +73,10 @@ Task<> PeerVerifier::run_verification(NodeId peer) {
   co_await has_started_.wait();
   if (peer == context_.get_metadata()->get_local_node_id()) co_return;
   for (Duration delay = kMinRetryDelay; state.is_requested;) {
-    state.has_news.reset();
+    state.state_changed.reset();
     if (!context_.get_cluster().is_node_up(peer)) {
       state.has_attempted.set();
-      co_await state.has_news.wait();
+      co_await state.state_changed.wait();
       delay = kMinRetryDelay;
       continue;
     }
@@ -86,7 +86,7 @@ Task<> PeerVerifier::run_verification(NodeId peer) {
     if (verified) continue;
     log_debug("cannot verify node {} yet: {}", peer, verified.error().message);
     state.is_requested = true;
-    co_await state.has_news.wait_for(delay);
+    co_await state.state_changed.wait_for(delay);
     delay = std::min(2 * delay, kMaxRetryDelay);
   }
   state.is_running = false;

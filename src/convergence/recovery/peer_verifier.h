@@ -24,7 +24,7 @@ class PeerVerifier {
   struct PeerState {
     bool is_requested = false;
     bool is_running = false;
-    Event has_news;  // A further request, or a change of liveness.
+    Event state_changed;  // A further request, or a change of liveness.
     Event has_attempted;
   };
 

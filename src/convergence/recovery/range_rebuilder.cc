@@ -1,7 +1,7 @@
 #include "convergence/recovery/range_rebuilder.h"
 
 #include "base/logging.h"
-#include "cluster/suspension.h"
+#include "cluster/membership/suspension.h"
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/concurrent_copies.h"
 #include "convergence/recovery/redundancy_check.h"

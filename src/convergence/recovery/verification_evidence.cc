@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/suspension.h"
+#include "cluster/membership/suspension.h"
 #include "model/features.h"
 
 namespace widecore::convergence {

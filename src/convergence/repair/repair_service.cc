@@ -3,7 +3,7 @@
 #include <set>
 
 #include "cluster/cluster_service.h"
-#include "cluster/group_tokens.h"
+#include "cluster/tokens/group_tokens.h"
 #include "convergence/repair/slice_synchronizer.h"
 
 namespace widecore::convergence {

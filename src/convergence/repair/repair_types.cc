@@ -1,6 +1,6 @@
 #include "convergence/repair/repair_types.h"
 
-#include "cluster/group_tokens.h"
+#include "cluster/tokens/group_tokens.h"
 #include "model/schema.h"
 
 namespace widecore::convergence {

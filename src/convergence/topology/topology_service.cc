@@ -1,9 +1,9 @@
 #include "convergence/topology/topology_service.h"
 
 #include "base/logging.h"
+#include "cluster/membership/start_progress.h"
+#include "cluster/membership/suspension.h"
 #include "cluster/messages.h"
-#include "cluster/start_progress.h"
-#include "cluster/suspension.h"
 #include "cluster/transport.h"
 
 namespace widecore::convergence {

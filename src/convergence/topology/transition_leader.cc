@@ -1,8 +1,8 @@
 #include "convergence/topology/transition_leader.h"
 
 #include "base/logging.h"
-#include "cluster/suspension.h"
-#include "cluster/voter_policy.h"
+#include "cluster/membership/suspension.h"
+#include "cluster/metadata_log/voter_policy.h"
 
 namespace widecore::convergence {
 namespace {

@@ -13,8 +13,8 @@ using replication::DeliveryState;
 
 constexpr Duration kResponseDelay = 500ms;
 constexpr Duration kRetryDelay = 50ms;
-// Reads of moving ranges are classic during the handover, so its waits start with a short delay,
-// which doubles up to kRetryDelay.
+// Reads of moving ranges compare digests during the handover, so its waits start with a short
+// delay, which doubles up to kRetryDelay.
 constexpr Duration kMinPollDelay = 1ms;
 // Reads that were planned with the old placement have expired after this time.
 constexpr Duration kReleasedRangeGuardTime = 10min;

@@ -131,7 +131,7 @@ class DeliveryTracker {
   // Reports leave with other traffic on a busy core; the delay bounds their rate.
   static constexpr Duration kReportDelay = 1ms;
 
-  // Partitions that share a slot only cause needless classic reads: about 0.2% at 50,000 writes/s.
+  // Partitions that share a slot only cause needless digest reads: about 0.2% at 50,000 writes/s.
   static constexpr size_t kLastWriteSlotCount = 65536;
 
   // For each peer. A further partition requires a repair of all ranges.

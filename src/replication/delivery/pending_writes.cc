@@ -11,7 +11,7 @@ constexpr size_t kMaxUnmergedIntervalCount = 1024;
 constexpr size_t kMaxBitmapCount = 256;
 constexpr LogSequence kMinLargeRecordCount = 1000;
 // A stalled stream holds a healthy peer's cursor back, so that reads of all partitions written
-// since are classic. That costs more than sending a few records twice.
+// since compare digests. That costs more than sending a few records twice.
 constexpr uint32_t kShortStallTickCount = 2;
 // Reading this many unneeded records costs about as much as another seek in the log.
 constexpr LogSequence kMaxReplayedGap = 256;

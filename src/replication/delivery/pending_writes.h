@@ -133,8 +133,8 @@ class PendingWrites {
 
   // The ticks without progress after which a sender's writes are taken over.
   static constexpr uint32_t kStallTickCount = 12;
-  // Reads of all partitions that were written since a cursor are classic. With this many records
-  // that costs more than sending some twice.
+  // Reads of all partitions that were written since a cursor compare digests. With this many
+  // records that costs more than sending some twice.
   static constexpr LogSequence kMinBlockedRecordCount = 128;
 
  private:

@@ -33,14 +33,14 @@ inline uint64_t compute_digest(const ReadResult& result) {
 enum class ReadMode : uint8_t {
   // The response is empty if the replica's result has the expected digest, and otherwise a
   // serialized ReadResult, so a mismatch needs no second round trip.
-  classic,
+  digest,
   // The response is kNothingPendingResponse, without a read, if the coordinator has synced all that
-  // the replica has of the partition. Otherwise it is that of a classic read.
+  // the replica has of the partition. Otherwise it is that of a digest read.
   check,
   // The response is a serialized ReadResult if the coordinator has synced all of it, and otherwise
   // empty.
   tracked_data,
-  // A classic read, which first waits until the writes that the replica has received are synced.
+  // A digest read, which first waits until the writes that the replica has received are synced.
   after_sync,
 };
 
@@ -67,7 +67,7 @@ struct CloseSnapshot {
 struct ReadRequest {
   ReadCommand command;
   std::optional<uint64_t> expected_digest;
-  ReadMode mode = ReadMode::classic;
+  ReadMode mode = ReadMode::digest;
   NodeId coordinator = 0;
   SenderVersions versions;
   SnapshotReference snapshot;  // Requires Feature::partition_views.

@@ -6,7 +6,7 @@ namespace {
 // Holds a typical result without growing.
 constexpr size_t kInitialResultCapacity = 4_KiB;
 // Above this ratio, as while a peer replays writes to this core, reads skip the batch, because a
-// round of their own falls back to a classic read without a second round trip.
+// round of their own falls back to a digest read without a second round trip.
 constexpr double kMaxFailureRatio = 0.25;
 constexpr double kCheckedReadWeight = 1.0 / 256;
 // Skipped reads lower the ratio, so that about one read in 50 still tests it.
@@ -93,7 +93,7 @@ void ReadBatcher::start_read(BatchedRead& read, Operation operation) {
     return read.continue_read(make_failed_read(std::move(status.error())));
   }
   if (is_local_answer_sufficient(plan)) {
-    if (complete_from_cache(read, metrics_.classic_reads)) return;
+    if (complete_from_cache(read, metrics_.digest_reads)) return;
     return run_single_read(read, std::move(plan), /*may_be_cached=*/false);
   }
   CheckedRead checked{&read, rule_.open_view(read.command.key)};

@@ -4,7 +4,7 @@ namespace widecore::replication {
 namespace {
 
 // See read_during_handover(), which leaves most of a read's timeout to its second attempt.
-constexpr int kStayingReadTimeoutDivisor = 8;
+constexpr int kCommonReplicaTimeoutDivisor = 8;
 
 // `co_await` executes a read in `batcher`. It returns whether that has produced the result.
 class BatchedReadAwaiter final : public BatchedRead {
@@ -89,15 +89,15 @@ Task<Result<ReadResult>> ReadCoordinator::read_during_handover(const ReplicaMap&
                                                                const ReadCommand& command,
                                                                RequestOptions options) {
   const Token token = command.key.token;
-  if (planner_.do_staying_replicas_suffice(replica_map, token, options.consistency)) {
+  if (planner_.do_common_replicas_suffice(replica_map, token, options.consistency)) {
     RequestOptions attempt = options;
     attempt.deadline =
-        get_cached_time() + (options.deadline - get_cached_time()) / kStayingReadTimeoutDivisor;
+        get_cached_time() + (options.deadline - get_cached_time()) / kCommonReplicaTimeoutDivisor;
     const NodeId local_node = cluster_.get_metadata()->get_local_node_id();
-    Result<ReadResult> result =
-        co_await (is_in_both_placements(replica_map, token, local_node)
-                      ? read_from_replicas(replica_map, command, attempt, Operation::staying_read)
-                      : forwarder_.forward_read(replica_map, command, attempt));
+    Result<ReadResult> result = co_await (
+        is_in_both_placements(replica_map, token, local_node)
+            ? read_from_replicas(replica_map, command, attempt, Operation::common_replica_read)
+            : forwarder_.forward_read(replica_map, command, attempt));
     if (result || result.error().code == ErrorCode::rate_limited) co_return result;
   }
   co_return co_await read_from_replicas(replica_map, command, options, Operation::read);

@@ -51,10 +51,11 @@ void ReadPlanner::prefer_repaired_checkers(ReplicaPlan& plan) const {
   }
 }
 
-bool ReadPlanner::do_staying_replicas_suffice(const ReplicaMap& replica_map, Token token,
-                                              ConsistencyLevel consistency) {
+bool ReadPlanner::do_common_replicas_suffice(const ReplicaMap& replica_map, Token token,
+                                             ConsistencyLevel consistency) {
   ReplicaPlan plan;
-  if (!directory_.plan_request(replica_map, token, consistency, Operation::staying_read, plan)) {
+  if (!directory_.plan_request(replica_map, token, consistency, Operation::common_replica_read,
+                               plan)) {
     return false;
   }
   const auto is_usable = [](const PlannedReplica& target) {

@@ -42,9 +42,9 @@ class ReadPlanner {
                      const RequestOptions& request, Operation operation, ReadPlan& plan);
 
   // During a handover, tells whether the responsive replicas that are in both placements satisfy
-  // `consistency` in both, so that Operation::staying_read can succeed.
-  bool do_staying_replicas_suffice(const ReplicaMap& replica_map, Token token,
-                                   ConsistencyLevel consistency);
+  // `consistency` in both, so that Operation::common_replica_read can succeed.
+  bool do_common_replicas_suffice(const ReplicaMap& replica_map, Token token,
+                                  ConsistencyLevel consistency);
 
  private:
   bool can_track_read(const ReplicaMap& replica_map, const ReadCommand& command,

@@ -40,8 +40,8 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may
     }
   }
 
-  // A replica that cannot confirm a check answers as in a classic read. If that leaves the read
-  // undecided, a classic round follows.
+  // A replica that cannot confirm a check answers as in a digest read. If that leaves the read
+  // undecided, a digest round follows.
   for (bool is_tracked = plan.is_tracked;;
        is_tracked = false, is_cached = local_replica_.try_read_cached(command, read.local_result)) {
     const TrackedReadRule::View view = rule_.open_view(key);
@@ -77,7 +77,7 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may
       metrics_.local_tracked_reads.increment();
       co_return std::move(*result);
     }
-    metrics_.classic_reads.increment();
+    metrics_.digest_reads.increment();
     // Every replica caches a hot partition, and many reads overlap each of its writes.
     if (result == nullptr && plan.is_tracked && hot_keys_.is_hot(key)) [[unlikely]] {
       result = co_await read_third_replica(read, round);

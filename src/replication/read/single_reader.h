@@ -6,7 +6,7 @@
 namespace widecore::replication {
 
 // Executes a planned read with messages of its own: as a tracked read if the plan allows that and
-// no write is pending, and otherwise as a classic read. One instance per core.
+// no write is pending, and otherwise as a digest read. One instance per core.
 class SingleReader {
  public:
   SingleReader(LocalReplica& local_replica, const TrackedReadRule& rule, HotKeyMonitor& hot_keys,
@@ -27,7 +27,7 @@ class SingleReader {
   // fails or is slow.
   Task<std::optional<ReadResult>> read_from_data_replica(PartitionRead& read,
                                                          PlannedReplica data_replica);
-  // The two classic answers of `round` differ. Returns the one that a third replica confirms, or
+  // The two digest answers of `round` differ. Returns the one that a third replica confirms, or
   // null if there is no current third replica, or if that is slow or confirms neither.
   Task<ReadResult*> read_third_replica(PartitionRead& read, const PartitionRound& round);
 

@@ -91,7 +91,7 @@ Task<Result<ReadResult>> ViewReader::open_view(PartitionRead& read) {
     }
 
     if (round.get_checkers().empty()) {
-      metrics_.classic_reads.increment();
+      metrics_.digest_reads.increment();
       if (ReadResult* result = round.find_common_result()) co_return std::move(*result);
       co_return co_await repairer_.resolve_mismatch(read, start, round);
     }

@@ -7,7 +7,7 @@
 
 namespace widecore::replication {
 
-// Estimates the latency of one replica core from this core's checks, classic reads and forwarded
+// Estimates the latency of one replica core from this core's checks, digest reads and forwarded
 // reads. Unlike a LatencyTracker, it does not see the answers to requests that lost to a hedge.
 class LatencyEstimator {
  public:

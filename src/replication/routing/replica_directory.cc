@@ -81,18 +81,19 @@ class JointQuorumPlanner {
   // required count, so it is better left out if another replica is down.
   void require_both_quorums(ConsistencyLevel consistency, Operation operation,
                             ReplicaPlan& plan) const {
-    ReplicaPlan staying_plan = plan;
+    ReplicaPlan common_plan = plan;
     for (size_t index = 0; index < plan.replicas.size(); ++index) {
       const PlannedReplica& replica = plan.replicas[index];
       if (!replica.is_live) plan.replicas[index].group = Quorum::kNoGroup;
-      if (!replica.is_live || (!replica.replica->is_local() && !is_staying(replica.node))) {
-        staying_plan.replicas[index].group = Quorum::kNoGroup;
+      if (!replica.is_live ||
+          (!replica.replica->is_local() && !is_in_both_placements(replica.node))) {
+        common_plan.replicas[index].group = Quorum::kNoGroup;
       }
     }
     const int spare_count = raise_required_counts(consistency, operation, plan);
-    if (raise_required_counts(consistency, operation, staying_plan) >= spare_count ||
-        operation == Operation::staying_read) {
-      plan = std::move(staying_plan);
+    if (raise_required_counts(consistency, operation, common_plan) >= spare_count ||
+        operation == Operation::common_replica_read) {
+      plan = std::move(common_plan);
     }
     // Replicas that do not count remain in the plan, because a read repair must reach them too.
     for (PlannedReplica& replica : plan.replicas) {
@@ -104,7 +105,7 @@ class JointQuorumPlanner {
   bool is_replica(const ReplicaMap& placement, NodeId node) const {
     return std::ranges::count(placement.get_replicas(token_), node) != 0;
   }
-  bool is_staying(NodeId node) const {
+  bool is_in_both_placements(NodeId node) const {
     return is_replica(*placements_[0], node) && is_replica(*placements_[1], node);
   }
 

@@ -76,7 +76,8 @@ enum class Operation : uint8_t {
   read,
   write,
   scan,
-  staying_read,  // During a handover, a remote replica counts only if both placements have it.
+  common_replica_read,  // During a handover, a remote replica counts only if both placements have
+                        // it.
 };
 
 // Resolves tokens to replica cores from the cluster metadata. One instance per core.

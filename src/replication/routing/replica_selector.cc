@@ -20,7 +20,7 @@ constexpr uint64_t kLocalLoadInterval = 32;
 
 // The wait for a data replica grows with the local disk queue. Without this limit, two abandoned
 // reads during an overload of all replicas would move reads for seconds after it.
-constexpr Duration kMaxDataRampSetback = 250ms;
+constexpr Duration kMaxDataRampPenalty = 250ms;
 
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
@@ -127,7 +127,7 @@ bool ReplicaSelector::should_abandon_data_replica(const Replica& replica, Durati
   if (replica.is_local()) local_score_.check_disk();
   if (is_silent(replica, now)) return true;
   const Duration cold_latency = get_disk_latency().queued_reads.estimate_cold_latency(now);
-  // The alternative to this core is a classic read of two cold replicas, and to another replica it
+  // The alternative to this core is a digest read of two cold replicas, and to another replica it
   // is a cold read here with a check.
   return elapsed >= (replica.is_local()
                          ? std::max(cold_latency, LocalScore::kMinStalledLatency)
@@ -161,7 +161,7 @@ void ReplicaSelector::record_cancellation(RequestKind kind, Replica& replica, Du
 void ReplicaSelector::record_data_replica_failure(Replica& replica, Duration elapsed,
                                                   MonotonicTime now) {
   replica.data_ramp.record_avoidance(now - elapsed, now + get_data_replica_timeout(),
-                                     kMaxDataRampSetback);
+                                     kMaxDataRampPenalty);
 }
 
 }  // namespace widecore::replication

@@ -2,7 +2,7 @@
 
 #include <absl/container/fixed_array.h>
 
-#include "cluster/schema_lease.h"
+#include "cluster/schema/schema_lease.h"
 #include "replication/messages/messages.h"
 #include "replication/write_limits.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
-#include "cluster/start_progress.h"
+#include "cluster/membership/start_progress.h"
 #include "convergence/recovery/recovery_service.h"
 #include "server/node.h"
 

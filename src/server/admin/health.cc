@@ -140,7 +140,7 @@ Task<NodeHealth> assess_local_health(Node& node) {
   }
   for (const auto& [keyspace_name, keyspace] : cluster.get_metadata()->get_schema().keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
-      if (!cluster.is_table_held(table->table_id)) continue;
+      if (!cluster.is_table_blocked(table->table_id)) continue;
       health.problems.push_back(
           fmt::format("holds the requests for {}.{} until every quorum has saved its last schema "
                       "change; a replica that is down counts until its removal or replacement ends",

@@ -63,7 +63,7 @@ Task<Result<Json>> execute_hold_purging(AdminCall& call) {
   if (since_seconds) {
     CO_RETURN_IF_ERROR(co_await check_former_horizons(call.node, tables, *since_seconds));
   }
-  CO_RETURN_IF_ERROR(co_await services.purge->hold_tables(std::move(table_ids)));
+  CO_RETURN_IF_ERROR(co_await services.purge->suspend_purging(std::move(table_ids)));
   if (since_seconds) {
     CO_RETURN_IF_ERROR(co_await check_former_horizons(call.node, tables, *since_seconds));
   }

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
-#include "cluster/replica_groups.h"
-#include "cluster/start_progress.h"
+#include "cluster/membership/start_progress.h"
+#include "cluster/tokens/replica_groups.h"
 #include "convergence/recovery/recovery_service.h"
 #include "convergence/topology/topology_service.h"
 #include "runtime/cross_core.h"

@@ -23,7 +23,7 @@ class PartitionConverter {
 
   // `partition` must be valid. Tombstones get the deletion time `now`. Expiry times are part of the
   // order of a cell's versions, and stay unless they precede `min_expiry`, a result of
-  // PurgeService::hold_tables().
+  // PurgeService::suspend_purging().
   ByteBuffer convert_partition(Bytes partition, WallSeconds now, WallSeconds min_expiry) const;
 
  private:

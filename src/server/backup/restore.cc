@@ -184,12 +184,12 @@ std::invoke_result_t<Call> call_replicas_with_retries(Call call) {
 }
 
 // An expired cell must not be purged before the versions that it hides arrive from another node's
-// snapshot. Returns the result of PurgeService::hold_tables().
+// snapshot. Returns the result of PurgeService::suspend_purging().
 Task<Result<WallSeconds>> hold_purging(CoreServices& services, const TableList& tables) {
   std::vector<TableId> table_ids;
   for (const auto& table : tables) table_ids.push_back(table->table_id);
   co_return co_await call_replicas_with_retries(
-      [&] { return services.purge->hold_tables(table_ids); });
+      [&] { return services.purge->suspend_purging(table_ids); });
 }
 
 // A snapshot of format version 1 may have any range, and may lack a deletion of any age.

@@ -85,8 +85,8 @@ Task<HoldersByFirstToken> divide_ring(const std::map<NodeId, Contribution>& rest
 // Each holder saw one set of replicas, which then had all earlier writes; the best set counts.
 State assess_range(const std::vector<Holder>& holders) {
   State state = State::incomplete;
-  for (const Holder& viewpoint : holders) {
-    const std::vector<NodeId>& replicas = viewpoint.range->replicas;
+  for (const Holder& reference_holder : holders) {
+    const std::vector<NodeId>& replicas = reference_holder.range->replicas;
     const size_t intact_count = std::ranges::count_if(holders, [&](const Holder& holder) {
       return holder.origin->is_intact && std::ranges::count(replicas, holder.origin->node_id) != 0;
     });

@@ -95,7 +95,7 @@ Task<> RequestExecutor::wait_for_capacity() {
 void RequestExecutor::submit_request(std::unique_ptr<QueuedRequest> request) {
   pending_tasks_.add_pending();
   if (request->header.opcode != Opcode::prepare)
-    undated_requests_.push_back(request->frame_order_node);
+    requests_without_timestamp_.push_back(request->frame_order_node);
   services_.admission.enqueue_request(*this, std::move(request));
 }
 
@@ -262,7 +262,7 @@ void RequestExecutor::assign_timestamps(QueuedRequest& request) {
   };
   if (!may_write(request.statement_kind)) return request.frame_order_node.unlink();
   while (request.frame_order_node.is_linked()) {
-    QueuedRequest& oldest = undated_requests_.pop_front().request;
+    QueuedRequest& oldest = requests_without_timestamp_.pop_front().request;
     if (&oldest == &request || oldest.header.opcode == Opcode::query ||
         may_write(find_statement_kind(oldest))) {
       services_.processor.assign_timestamp(handshake_.get_session(), oldest.socket_arrival);

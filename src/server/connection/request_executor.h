@@ -92,7 +92,7 @@ class RequestExecutor final : private AdmissionQueue::Client {
   WaitGroup pending_tasks_;  // The queued and executing requests, and the tasks of the limiter.
   OutputLimiter output_limiter_;
   // The requests that have neither started nor been assigned a timestamp.
-  IntrusiveList<QueuedRequest::FrameOrderNode> undated_requests_;
+  IntrusiveList<QueuedRequest::FrameOrderNode> requests_without_timestamp_;
   size_t unfinished_read_count_ = 0;  // Of prepared statements.
   uint64_t request_count_ = 0;
   MonotonicTime last_response_time_;

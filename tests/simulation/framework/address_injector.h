@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/simulated_cluster.h"
 
 namespace widecore::simulation {
 
@@ -11,7 +11,7 @@ class FaultInjector;
 // Restarts nodes at other IP addresses, beside any other faults.
 class AddressInjector {
  public:
-  AddressInjector(FaultInjector& faults, TestCluster& cluster, const Settings& settings)
+  AddressInjector(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings)
       : faults_(faults), cluster_(cluster), settings_(settings) {}
 
   // Gives one, several or all nodes unused addresses, or each other's.
@@ -28,7 +28,7 @@ class AddressInjector {
   bool is_address_vacant(const IpAddress& address) const;
 
   FaultInjector& faults_;
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   const Settings& settings_;
   Simulation& simulation_ = cluster_.get_simulation();
   Random& random_ = simulation_.get_random();

@@ -17,7 +17,7 @@ constexpr int kUnreplicatedKeyCount = 24;
 
 class ReplacementSchedule {
  public:
-  ReplacementSchedule(FaultInjector& faults, TestCluster& cluster)
+  ReplacementSchedule(FaultInjector& faults, SimulatedCluster& cluster)
       : faults_(faults), cluster_(cluster) {}
 
   Result<> run_steps() {
@@ -106,7 +106,7 @@ class ReplacementSchedule {
   }
 
   FaultInjector& faults_;
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   TopologyOperator& topology_ = faults_.get_topology_operator();
   Simulation& simulation_ = cluster_.get_simulation();
   Random& random_ = simulation_.get_random();
@@ -118,7 +118,8 @@ class ReplacementSchedule {
 
 }  // namespace
 
-Result<> cancel_replacement(FaultInjector& faults, TestCluster& cluster, const Settings& settings) {
+Result<> cancel_replacement(FaultInjector& faults, SimulatedCluster& cluster,
+                            const Settings& settings) {
   // A late cancellation loses a node, and a cluster has only one loss at a time.
   if (settings.has_disk_loss_faults()) return {};
   return ReplacementSchedule(faults, cluster).run_steps();

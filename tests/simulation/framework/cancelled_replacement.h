@@ -5,12 +5,13 @@
 namespace widecore::simulation {
 
 class FaultInjector;
-class TestCluster;
+class SimulatedCluster;
 struct Settings;
 
 // Stops a node that has one of only two copies of some cold keys, starts its replacement, and
 // cancels that. The other copy is sometimes wiped meanwhile. The stopped node then returns.
 // Errors: internal: the cluster did not recover from the wipe.
-Result<> cancel_replacement(FaultInjector& faults, TestCluster& cluster, const Settings& settings);
+Result<> cancel_replacement(FaultInjector& faults, SimulatedCluster& cluster,
+                            const Settings& settings);
 
 }  // namespace widecore::simulation

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kComparisonDuration = 3s;
 
 // Each node is affected with `probability`.
-void set_clock_errors(TestCluster& cluster, Duration error, double probability = 1) {
+void set_clock_errors(SimulatedCluster& cluster, Duration error, double probability = 1) {
   for (size_t node = 0; node < cluster.get_node_count(); ++node) {
     if (!cluster.get_simulation().get_random().draw_bool(probability)) continue;
     log_info("the clock of node{} gets an error of {} s", node, error / 1s);
@@ -21,7 +21,7 @@ void set_clock_errors(TestCluster& cluster, Duration error, double probability =
   }
 }
 
-Result<> check_purge_times(TestCluster& cluster, const Settings& settings) {
+Result<> check_purge_times(SimulatedCluster& cluster, const Settings& settings) {
   Simulation& simulation = cluster.get_simulation();
   // A paused node runs its task after this function has returned.
   const auto times_by_node = std::make_shared<std::map<size_t, WallSeconds>>();
@@ -47,20 +47,20 @@ Result<> check_purge_times(TestCluster& cluster, const Settings& settings) {
 
 }  // namespace
 
-void set_initial_clock_errors(TestCluster& cluster, const Settings& settings) {
+void set_initial_clock_errors(SimulatedCluster& cluster, const Settings& settings) {
   Random& random = cluster.get_simulation().get_random();
   if (settings.has_fault(FaultKind::clock_step) && random.draw_bool(0.5)) {
     set_clock_errors(cluster, draw_duration(random, 1min, 1000h));
   }
 }
 
-void correct_initial_clock_errors(TestCluster& cluster, const Settings& settings) {
+void correct_initial_clock_errors(SimulatedCluster& cluster, const Settings& settings) {
   if (!settings.has_fault(FaultKind::clock_step)) return;
   set_clock_errors(cluster, 0s);
   cluster.get_simulation().run_for(kComparisonDuration);
 }
 
-Result<> step_clocks(FaultInjector& faults, TestCluster& cluster, const Settings& settings) {
+Result<> step_clocks(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings) {
   Random& random = cluster.get_simulation().get_random();
   const auto write_cold_keys = [&](Duration duration) {
     return faults.write_cold_keys_until(duration, [] { return false; });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/simulated_cluster.h"
 
 namespace widecore::simulation {
 
@@ -8,13 +8,13 @@ class FaultInjector;
 
 // In a seed with clock steps, the clocks may be fast while the cluster forms. Call the first
 // function before the nodes start, and the second before the first table is created.
-void set_initial_clock_errors(TestCluster& cluster, const Settings& settings);
-void correct_initial_clock_errors(TestCluster& cluster, const Settings& settings);
+void set_initial_clock_errors(SimulatedCluster& cluster, const Settings& settings);
+void correct_initial_clock_errors(SimulatedCluster& cluster, const Settings& settings);
 
 // Steps some or all wall clocks by up to weeks, several times, while nodes restart and compact and
 // cold keys are written. It then corrects the clocks. No request with a TTL may be pending, because
 // its coordinator's clock decides the expiry.
 // Errors: internal: a purge time or fence is ahead of the real time.
-Result<> step_clocks(FaultInjector& faults, TestCluster& cluster, const Settings& settings);
+Result<> step_clocks(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings);
 
 }  // namespace widecore::simulation

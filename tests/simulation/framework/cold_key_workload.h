@@ -6,7 +6,7 @@
 
 #include "client/connection.h"
 #include "model/consistency_level.h"
-#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/simulated_cluster.h"
 
 namespace widecore::simulation {
 
@@ -15,7 +15,7 @@ namespace widecore::simulation {
 // Ownership: core 0 of the client machine.
 class ColdKeyWorkload {
  public:
-  ColdKeyWorkload(TestCluster& cluster, const Settings& settings)
+  ColdKeyWorkload(SimulatedCluster& cluster, const Settings& settings)
       : cluster_(cluster), settings_(settings) {}
 
   static std::string get_schema_statement(const Settings& settings);
@@ -79,7 +79,7 @@ class ColdKeyWorkload {
   Task<std::vector<size_t>> list_missing_keys(size_t node, size_t recent_key_count);
   Result<> report_missing_key(size_t index, const std::set<size_t>& nodes) const;
 
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   const Settings& settings_;
   int32_t next_key_ = 0;
   std::vector<AcknowledgedKey> acknowledged_keys_;

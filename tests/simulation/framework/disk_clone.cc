@@ -14,7 +14,7 @@ constexpr Duration kMaxStep = 2s;
 
 class DiskClone {
  public:
-  DiskClone(FaultInjector& faults, TestCluster& cluster, size_t node)
+  DiskClone(FaultInjector& faults, SimulatedCluster& cluster, size_t node)
       : faults_(faults), cluster_(cluster), node_(node) {}
 
   Result<> run_both_copies() {
@@ -159,7 +159,7 @@ class DiskClone {
   }
 
   FaultInjector& faults_;
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   const size_t node_;
   Simulation& simulation_ = cluster_.get_simulation();
   Random& random_ = simulation_.get_random();
@@ -167,7 +167,7 @@ class DiskClone {
 
 }  // namespace
 
-Result<> run_disk_clone(FaultInjector& faults, TestCluster& cluster, size_t node) {
+Result<> run_disk_clone(FaultInjector& faults, SimulatedCluster& cluster, size_t node) {
   return DiskClone(faults, cluster, node).run_both_copies();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/simulated_cluster.h"
 
 namespace widecore::simulation {
 
@@ -12,6 +12,6 @@ class FaultInjector;
 //
 // All other nodes must be witnesses, and no fault may be active: a node that has not heard of the
 // copy is beyond the guarantees. Errors: internal: both processes run, or the wrong one stops.
-Result<> run_disk_clone(FaultInjector& faults, TestCluster& cluster, size_t node);
+Result<> run_disk_clone(FaultInjector& faults, SimulatedCluster& cluster, size_t node);
 
 }  // namespace widecore::simulation

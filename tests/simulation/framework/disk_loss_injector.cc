@@ -41,8 +41,8 @@ size_t measure_used_size(std::string_view path, std::string_view contents) {
 
 }  // namespace
 
-DiskLossInjector::DiskLossInjector(FaultInjector& faults, TestCluster& cluster, Workload& workload,
-                                   const Settings& settings)
+DiskLossInjector::DiskLossInjector(FaultInjector& faults, SimulatedCluster& cluster,
+                                   Workload& workload, const Settings& settings)
     : faults_(faults),
       cluster_(cluster),
       workload_(workload),
@@ -312,7 +312,7 @@ void DiskLossInjector::damage_stopped_node(size_t node, bool may_wipe_disk) {
     machine.get_disk().wipe_contents();
   } else {
     const std::string metadata_directory =
-        server::get_metadata_directory(std::string(TestCluster::kDataDirectory));
+        server::get_metadata_directory(std::string(SimulatedCluster::kDataDirectory));
     const std::string corrupted_path = corrupt_random_byte(
         node, [&](std::string_view path) { return !path.starts_with(metadata_directory); });
     has_corrupted_log_in_concurrent_losses_ |= corrupted_path.ends_with(".log");
@@ -329,7 +329,7 @@ Result<> DiskLossInjector::wait_for_rebuilds(const std::vector<size_t>& nodes) {
     faults_.run_burst({draw_duration(random_, 1ms, 500ms)});
   }
   const auto are_verified = [&] {
-    return std::ranges::all_of(nodes, std::bind_front(&TestCluster::is_verified, &cluster_));
+    return std::ranges::all_of(nodes, std::bind_front(&SimulatedCluster::is_verified, &cluster_));
   };
   RETURN_IF_ERROR(wait_until("verification of several damaged nodes", are_verified));
   if (random_.draw_bool(0.3)) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/simulated_cluster.h"
 #include "simulation/framework/workload.h"
 
 namespace widecore::simulation {
@@ -14,7 +14,7 @@ class FaultInjector;
 // the history check needs no exception for that case.
 class DiskLossInjector {
  public:
-  DiskLossInjector(FaultInjector& faults, TestCluster& cluster, Workload& workload,
+  DiskLossInjector(FaultInjector& faults, SimulatedCluster& cluster, Workload& workload,
                    const Settings& settings);
 
   // Sometimes replaces the copies of the disks from which a rollback restores.
@@ -70,7 +70,7 @@ class DiskLossInjector {
                                   const std::function<bool(std::string_view)>& accepts_path);
 
   FaultInjector& faults_;
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   Workload& workload_;
   const Settings& settings_;
   Simulation& simulation_;

@@ -29,9 +29,9 @@ int get_max_count_per_seed(FaultKind kind) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(TestCluster& cluster, Workload& workload, ColdKeyWorkload& cold_keys,
-                             InsertWorkload& inserts, const Settings& settings,
-                             ClientEventCounts& events)
+FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload,
+                             ColdKeyWorkload& cold_keys, InsertWorkload& inserts,
+                             const Settings& settings, ClientEventCounts& events)
     : cluster_(cluster),
       workload_(workload),
       cold_keys_(cold_keys),

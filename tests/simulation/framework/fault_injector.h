@@ -7,8 +7,8 @@
 #include "simulation/framework/address_injector.h"
 #include "simulation/framework/cold_key_workload.h"
 #include "simulation/framework/disk_loss_injector.h"
+#include "simulation/framework/simulated_cluster.h"
 #include "simulation/framework/table_changer.h"
-#include "simulation/framework/test_cluster.h"
 #include "simulation/framework/topology_operator.h"
 #include "simulation/framework/workload.h"
 
@@ -18,7 +18,7 @@ namespace widecore::simulation {
 // later.
 class FaultInjector {
  public:
-  FaultInjector(TestCluster& cluster, Workload& workload, ColdKeyWorkload& cold_keys,
+  FaultInjector(SimulatedCluster& cluster, Workload& workload, ColdKeyWorkload& cold_keys,
                 InsertWorkload& inserts, const Settings& settings, ClientEventCounts& events);
 
   // Ends the faults that are due, restarts nodes that ended, and usually injects a new fault.
@@ -66,7 +66,7 @@ class FaultInjector {
   void inject_disk_fault(FaultKind kind, size_t node);
   void schedule_recovery(std::function<void()> action);
 
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   Workload& workload_;
   ColdKeyWorkload& cold_keys_;
   InsertWorkload& inserts_;

@@ -96,7 +96,7 @@ std::string InsertTable::format_creation() const {
       format_name(), columns);
 }
 
-InsertWorkload::InsertWorkload(TestCluster& cluster, const Settings& settings,
+InsertWorkload::InsertWorkload(SimulatedCluster& cluster, const Settings& settings,
                                ClientEventCounts& events)
     : cluster_(cluster), settings_(settings), events_(events) {
   add_table({std::string(kKeyspace), "inserts"});

@@ -9,7 +9,7 @@
 #include "simulation/framework/coverage.h"
 #include "simulation/framework/direct_request.h"
 #include "simulation/framework/insert_history.h"
-#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/simulated_cluster.h"
 
 namespace widecore::simulation {
 
@@ -33,7 +33,7 @@ class InsertWorkload {
   // Its schema never changes.
   static constexpr size_t kStableTable = 0;
 
-  InsertWorkload(TestCluster& cluster, const Settings& settings, ClientEventCounts& events);
+  InsertWorkload(SimulatedCluster& cluster, const Settings& settings, ClientEventCounts& events);
 
   Task<bool> create_stable_table();
   size_t add_table(InsertTable table);
@@ -105,7 +105,7 @@ class InsertWorkload {
   void record_failure(const Error& error, bool may_be_invalid);
   void record_verdict(const Result<>& verdict);
 
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   const Settings& settings_;
   ClientEventCounts& events_;
   InsertHistory history_;

@@ -29,7 +29,7 @@ Task<> confirm_disk(server::CoreServices& services) {
 
 // `required_node` has restarted, and another has rebooted. If the former cannot start, the latter
 // needs the operator.
-Result<> wait_for_quorum_requests(FaultInjector& faults, TestCluster& cluster,
+Result<> wait_for_quorum_requests(FaultInjector& faults, SimulatedCluster& cluster,
                                   InsertWorkload& inserts, const std::vector<size_t>& nodes,
                                   std::optional<size_t> required_node) {
   Simulation& simulation = cluster.get_simulation();
@@ -60,7 +60,7 @@ Result<> wait_for_quorum_requests(FaultInjector& faults, TestCluster& cluster,
 
 }  // namespace
 
-Result<> restart_nodes_beside_full_disk(FaultInjector& faults, TestCluster& cluster,
+Result<> restart_nodes_beside_full_disk(FaultInjector& faults, SimulatedCluster& cluster,
                                         InsertWorkload& inserts, const Settings& settings) {
   Simulation& simulation = cluster.get_simulation();
   Random& random = simulation.get_random();
@@ -96,7 +96,7 @@ Result<> restart_nodes_beside_full_disk(FaultInjector& faults, TestCluster& clus
   return {};
 }
 
-void stop_nodes_during_batches(TestCluster& cluster, InsertWorkload& inserts,
+void stop_nodes_during_batches(SimulatedCluster& cluster, InsertWorkload& inserts,
                                const Settings& settings) {
   Simulation& simulation = cluster.get_simulation();
   Random& random = simulation.get_random();

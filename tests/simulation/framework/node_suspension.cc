@@ -14,7 +14,7 @@ constexpr int kIsolatedKeyCount = 12;
 
 class SuspensionSchedule {
  public:
-  SuspensionSchedule(FaultInjector& faults, TestCluster& cluster, const Settings& settings)
+  SuspensionSchedule(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings)
       : faults_(faults), cluster_(cluster), settings_(settings) {}
 
   Result<> run_steps() {
@@ -79,7 +79,7 @@ class SuspensionSchedule {
   }
 
   FaultInjector& faults_;
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   const Settings& settings_;
   TopologyOperator& topology_ = faults_.get_topology_operator();
   Simulation& simulation_ = cluster_.get_simulation();
@@ -89,7 +89,7 @@ class SuspensionSchedule {
 
 }  // namespace
 
-Result<> suspend_node(FaultInjector& faults, TestCluster& cluster, const Settings& settings) {
+Result<> suspend_node(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings) {
   return SuspensionSchedule(faults, cluster, settings).run_steps();
 }
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "model/cell.h"
-#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/simulated_cluster.h"
 
 namespace widecore::simulation {
 
@@ -13,7 +13,7 @@ namespace widecore::simulation {
 // on another replica only, and no value is dropped while any clock may show it as live.
 class PurgeChecker {
  public:
-  PurgeChecker(TestCluster& cluster, const Settings& settings)
+  PurgeChecker(SimulatedCluster& cluster, const Settings& settings)
       : cluster_(cluster), settings_(settings) {}
 
   // Compares the reads that the previous call started, and starts to read every serving replica.
@@ -32,7 +32,7 @@ class PurgeChecker {
 
   void start_reads(size_t node);
 
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   const Settings& settings_;
   // Shared with the reads, which may end late or never.
   std::shared_ptr<SamplesByPartition> samples_ = std::make_shared<SamplesByPartition>();

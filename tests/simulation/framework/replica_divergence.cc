@@ -44,7 +44,7 @@ class ReplayPostponement final : public replication::PurgeHooks {
 
 class DivergenceSchedule {
  public:
-  DivergenceSchedule(FaultInjector& faults, TestCluster& cluster, const Settings& settings)
+  DivergenceSchedule(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings)
       : faults_(faults), cluster_(cluster), settings_(settings) {}
 
   void run_steps() {
@@ -167,7 +167,7 @@ class DivergenceSchedule {
   }
 
   FaultInjector& faults_;
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   const Settings& settings_;
   Simulation& simulation_ = cluster_.get_simulation();
   Random& random_ = simulation_.get_random();
@@ -178,7 +178,7 @@ class DivergenceSchedule {
 
 }  // namespace
 
-void set_catch_up_postponement(TestCluster& cluster, size_t node, bool is_postponed) {
+void set_catch_up_postponement(SimulatedCluster& cluster, size_t node, bool is_postponed) {
   cluster.spawn_on_cores(node, [is_postponed](server::CoreServices& services) -> Task<> {
     const replication::PurgeHooks& gate = *services.purge_gate;
     // Abandoned, like the other objects of a simulated process.
@@ -187,7 +187,7 @@ void set_catch_up_postponement(TestCluster& cluster, size_t node, bool is_postpo
   });
 }
 
-void diverge_replicas(FaultInjector& faults, TestCluster& cluster, const Settings& settings) {
+void diverge_replicas(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings) {
   DivergenceSchedule(faults, cluster, settings).run_steps();
 }
 

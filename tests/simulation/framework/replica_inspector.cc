@@ -25,7 +25,7 @@ Result<> find_first_error(std::vector<Result<>> results) {
 
 }  // namespace
 
-ReplicaInspector::ReplicaInspector(TestCluster& cluster, const Settings& settings)
+ReplicaInspector::ReplicaInspector(SimulatedCluster& cluster, const Settings& settings)
     : cluster_(cluster), settings_(settings) {
   cluster.get_simulation().run_task(cluster.get_machine(0), [&] {
     const auto& metadata = *cluster.get_node(0).get_services().cluster->get_metadata();
@@ -79,8 +79,8 @@ Result<ClusterContents> ReplicaInspector::read_snapshot(const ClusterSnapshot& s
       CO_ASSIGN_OR_RETURN(
           std::unique_ptr<storage::Store> store,
           co_await storage::Store::open({
-              .directory = server::get_store_directory(std::string(TestCluster::kDataDirectory),
-                                                       get_core_id()),
+              .directory = server::get_store_directory(
+                  std::string(SimulatedCluster::kDataDirectory), get_core_id()),
               .memory_bytes = kMemoryBytesPerCore * settings_.storage_memory_percent / 100,
               .ignore_msb = settings_.sharding_ignore_msb,
           }));

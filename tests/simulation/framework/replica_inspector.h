@@ -5,7 +5,7 @@
 
 #include "model/cell.h"
 #include "simulation/framework/history.h"
-#include "simulation/framework/test_cluster.h"
+#include "simulation/framework/simulated_cluster.h"
 
 namespace widecore::storage {
 class Store;
@@ -29,7 +29,7 @@ struct ClusterSnapshot {
 class ReplicaInspector {
  public:
   // The test table must exist on node 0, which must be serving.
-  ReplicaInspector(TestCluster& cluster, const Settings& settings);
+  ReplicaInspector(SimulatedCluster& cluster, const Settings& settings);
 
   // May be called from a task of the client machine.
   ClusterSnapshot take_snapshot();
@@ -44,7 +44,7 @@ class ReplicaInspector {
                             ClusterContents& contents) const;
   Result<ReplicaCells> decode_partition(Bytes partition, WallSeconds now) const;
 
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   const Settings& settings_;
   TableId table_id_ = 0;
   std::array<ColumnId, kValueColumnCount> column_ids_{};

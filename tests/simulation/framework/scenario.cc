@@ -290,7 +290,7 @@ class Scenario {
   History history_{{settings_.partition_count, settings_.replication_factor,
                     settings_.max_clock_skew,
                     settings_.has_disk_loss_faults() || settings_.has_topology_changes()}};
-  TestCluster cluster_{simulation_, settings_};
+  SimulatedCluster cluster_{simulation_, settings_};
   // Abandoned with the client process, because its sessions are never closed.
   Workload& workload_ = *new Workload(settings_, history_);
   ColdKeyWorkload cold_keys_{cluster_, settings_};

@@ -67,7 +67,8 @@ Result<> TableChanger::inject_change() {
   RETURN_IF_ERROR(faults_.end_all_faults());
   simulation_.run_until(
       [&] {
-        return std::ranges::all_of(nodes, std::bind_front(&TestCluster::is_serving, &cluster_));
+        return std::ranges::all_of(nodes,
+                                   std::bind_front(&SimulatedCluster::is_serving, &cluster_));
       },
       1s);
   for (int count = 0; count < 2; ++count) {

@@ -13,7 +13,7 @@ class FaultInjector;
 // requests to those nodes follow at once.
 class TableChanger {
  public:
-  TableChanger(FaultInjector& faults, TestCluster& cluster, InsertWorkload& inserts,
+  TableChanger(FaultInjector& faults, SimulatedCluster& cluster, InsertWorkload& inserts,
                const Settings& settings, ClientEventCounts& events)
       : faults_(faults),
         cluster_(cluster),
@@ -55,7 +55,7 @@ class TableChanger {
   void start_requests(size_t table, const std::vector<size_t>& nodes);
 
   FaultInjector& faults_;
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   InsertWorkload& inserts_;
   const Settings& settings_;
   ClientEventCounts& events_;

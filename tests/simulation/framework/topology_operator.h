@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
-#include "cluster/topology_change.h"
-#include "simulation/framework/test_cluster.h"
+#include "cluster/membership/topology_change.h"
+#include "simulation/framework/simulated_cluster.h"
 
 namespace widecore::simulation {
 
@@ -13,7 +13,7 @@ namespace widecore::simulation {
 // replication factor and core counts, and cancels these operations. Nodes 0 and 1 stay, as seeds.
 class TopologyOperator {
  public:
-  TopologyOperator(TestCluster& cluster, const Settings& settings)
+  TopologyOperator(SimulatedCluster& cluster, const Settings& settings)
       : cluster_(cluster), settings_(settings), random_(cluster.get_simulation().get_random()) {}
 
   // Starts an operation, or sometimes cancels the one that is running.
@@ -49,7 +49,7 @@ class TopologyOperator {
   void submit_replication_factor(uint32_t replication_factor);
   void submit_command(Command command);
 
-  TestCluster& cluster_;
+  SimulatedCluster& cluster_;
   const Settings& settings_;
   Random& random_;
   size_t view_node_ = 0;

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "cluster/start_progress.h"
-#include "test_cluster.h"
+#include "cluster/membership/start_progress.h"
+#include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
 namespace {
@@ -40,7 +40,7 @@ class AddressChangeTest : public testing::Test {
     }
   }
 
-  TestCluster cluster{1, 3};
+  MetadataCluster cluster{1, 3};
   TestNode& node = cluster.nodes[2];
 };
 
@@ -74,7 +74,7 @@ TEST_F(AddressChangeTest, NodeWithLostFilesKeepsItsIdAtTheAddressOfAnotherMember
     std::swap(node.options.client_address, other.options.client_address);
     for (const std::string& file_name : file_names) {
       node.machine->get_disk().remove_file(
-          fmt::format("{}/{}", TestCluster::kDirectory, file_name));
+          fmt::format("{}/{}", MetadataCluster::kDirectory, file_name));
     }
     expect_known_addresses();
     EXPECT_EQ(node.get_id(), id);
@@ -85,7 +85,7 @@ TEST_F(AddressChangeTest, RestartRemembersTheAddressesOfPeers) {
   move_node(node);
   expect_known_addresses();
   for (TestNode& other : cluster.nodes) other.machine->cut_power();
-  TestCluster::start_node(cluster.nodes[0]);
+  MetadataCluster::start_node(cluster.nodes[0]);
   ASSERT_OK(cluster.wait_for_start(cluster.nodes[0]));
   EXPECT_EQ(cluster.nodes[0].get_metadata().get_node(node.get_id()).address, node.get_address());
 }
@@ -95,7 +95,7 @@ TEST_F(AddressChangeTest, IsolatedCopyDoesNotDisplaceTheOriginal) {
   copy.machine->get_disk().get_options() = node.machine->get_disk().get_options();
   copy.machine->get_disk().restore_snapshot(node.machine->get_disk().take_snapshot());
   cluster.simulation.isolate_machine(*copy.machine);
-  TestCluster::start_node(copy);
+  MetadataCluster::start_node(copy);
   cluster.simulation.run_for(20s);
   cluster.simulation.heal_network();
   const Result<> outcome = cluster.wait_for_start(copy);
@@ -113,7 +113,7 @@ TEST_F(AddressChangeTest, CopyWaitsForAPeerThatFormsAQuorumWithTheOriginal) {
     }
   }
   for (int start = 0; start < 2; ++start) {
-    TestCluster::start_node(copy);
+    MetadataCluster::start_node(copy);
     cluster.simulation.run_for(20s);
     ASSERT_FALSE(copy.start_result);
     EXPECT_FALSE(cluster.change_schema(cluster.nodes[1], make_keyspace("minority")));
@@ -136,8 +136,8 @@ TEST_F(AddressChangeTest, CopyOfADrainedNodeWaitsForAnUnreachablePeer) {
     cluster.simulation.partition_machines(*node.machine, *other->machine);
     cluster.simulation.partition_machines(*cluster.nodes[0].machine, *other->machine);
   }
-  TestCluster::start_node(node);
-  TestCluster::start_node(copy);
+  MetadataCluster::start_node(node);
+  MetadataCluster::start_node(copy);
   cluster.simulation.run_for(20s);
   ASSERT_TRUE(node.is_serving());
   ASSERT_FALSE(copy.start_result);
@@ -150,7 +150,7 @@ TEST_F(AddressChangeTest, MovedVoterNeedsAConfirmationToVoteForARemoval) {
   const TopologyChange removal = RemoveNodes{{cluster.nodes[0].get_id()}};
   cluster.nodes[0].machine->cut_power();
   move_node(node);
-  TestCluster::start_node(node);
+  MetadataCluster::start_node(node);
   cluster.simulation.run_for(20s);
   ASSERT_FALSE(node.start_result);
   TestNode& survivor = cluster.nodes[1];
@@ -177,7 +177,7 @@ class InterruptedFenceTest : public AddressChangeTest {
       }
     }
     cluster.simulation.run_for(10s);
-    TestCluster::start_node(*copy);
+    MetadataCluster::start_node(*copy);
     cluster.simulation.run_for(20s);
     ASSERT_FALSE(copy->start_result);
     removal = RemoveNodes{{unreachable.get_id()}};
@@ -187,7 +187,7 @@ class InterruptedFenceTest : public AddressChangeTest {
     cluster.simulation.run_for(500ms);
     survivor.machine->cut_power();
     cluster.simulation.run_for(20s);
-    TestCluster::start_node(survivor);
+    MetadataCluster::start_node(survivor);
     ASSERT_OK(cluster.wait_for_start(survivor));
   }
 
@@ -210,7 +210,7 @@ class InterruptedFenceTest : public AddressChangeTest {
 TEST_F(InterruptedFenceTest, CopyNeitherServesNorVotes) { expect_only_original_to_have_quorum(); }
 
 TEST_F(InterruptedFenceTest, CopyWaitsAfterARestart) {
-  TestCluster::start_node(*copy);
+  MetadataCluster::start_node(*copy);
   expect_only_original_to_have_quorum();
 }
 
@@ -244,7 +244,7 @@ TEST_F(AddressChangeTest, AllNodesCrashAndMoveWhileOneLosesItsDisk) {
 TEST_F(AddressChangeTest, EmptyNodeWithAHostIdTakesOverOnlyThatMemberAndOnlyWhenItIsDown) {
   TestNode& successor = cluster.add_node();
   successor.options.host_id = node.get_metadata().get_local_node().host_id;
-  TestCluster::start_node(successor);
+  MetadataCluster::start_node(successor);
   cluster.simulation.run_for(10s);
   EXPECT_FALSE(successor.start_result);
   node.machine->cut_power();
@@ -256,7 +256,7 @@ TEST_F(AddressChangeTest, EmptyNodeWithAHostIdTakesOverOnlyThatMemberAndOnlyWhen
   successor.machine->cut_power();
   successor.machine->get_disk().wipe_contents();
   successor.options.host_id = Uuid{{1}};
-  TestCluster::start_node(successor);
+  MetadataCluster::start_node(successor);
   ASSERT_OK(cluster.wait_for_start(successor));
   EXPECT_NE(successor.get_id(), id);
   EXPECT_EQ(

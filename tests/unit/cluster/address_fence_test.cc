@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/start_progress.h"
-#include "test_cluster.h"
+#include "cluster/membership/start_progress.h"
+#include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
 namespace {
@@ -39,7 +39,7 @@ class AddressFenceTest : public testing::Test {
         cluster.simulation.partition_machines(*nodes[index].machine, *nodes[other].machine);
       }
     }
-    TestCluster::start_node(nodes[5]);
+    MetadataCluster::start_node(nodes[5]);
     return cluster.wait_for_start(nodes[5]);
   }
   void expect_copy_to_wait() {
@@ -48,7 +48,7 @@ class AddressFenceTest : public testing::Test {
                 testing::HasSubstr("waiting for 10.0.0.5:7000"));
   }
 
-  TestCluster cluster{1, 5};
+  MetadataCluster cluster{1, 5};
   std::deque<TestNode>& nodes = cluster.nodes;
 };
 

@@ -1,12 +1,12 @@
 #include <gmock/gmock.h>
 
 #include "runtime/metrics.h"
-#include "test_cluster.h"
+#include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
 namespace {
 
-bool is_down_everywhere(const TestCluster& cluster, const TestNode& target) {
+bool is_down_everywhere(const MetadataCluster& cluster, const TestNode& target) {
   return std::ranges::all_of(cluster.nodes, [&](const TestNode& node) {
     return &node == &target || !node.services.back()->is_node_up(target.get_id());
   });
@@ -20,7 +20,7 @@ void count_down_marks(TestNode& node, size_t& count) {
 }
 
 TEST(FailureDetectorTest, MarksADeadNodeDownAndARestartedNodeUpAtOnce) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
   TestNode& node = cluster.nodes[1];
   std::vector<Liveness> transitions;
@@ -30,14 +30,14 @@ TEST(FailureDetectorTest, MarksADeadNodeDownAndARestartedNodeUpAtOnce) {
   EXPECT_TRUE(cluster.wait_until([&] { return is_down_everywhere(cluster, node); }, 5s));
   // The new process then has lower versions than the old one.
   node.machine->set_clock_skew(-1h);
-  TestCluster::start_node(node);
+  MetadataCluster::start_node(node);
   ASSERT_OK(cluster.wait_for_start(node));
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_converged(); }, 20ms));
   EXPECT_THAT(transitions, testing::ElementsAre(Liveness::down, Liveness::up, Liveness::serving));
 }
 
 TEST(FailureDetectorTest, AnnouncedStopTakesEffectAtOnce) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
   TestNode& node = cluster.nodes[2];
   cluster.simulation.run_task(*node.machine,
@@ -47,7 +47,7 @@ TEST(FailureDetectorTest, AnnouncedStopTakesEffectAtOnce) {
 }
 
 TEST(FailureDetectorTest, BrokenLinkOrShortPauseMarksNobodyDown) {
-  TestCluster cluster(1, 4);
+  MetadataCluster cluster(1, 4);
   ASSERT_TRUE(cluster.start_all_nodes());
   size_t down_count = 0;
   for (TestNode& node : cluster.nodes) count_down_marks(node, down_count);
@@ -61,7 +61,7 @@ TEST(FailureDetectorTest, BrokenLinkOrShortPauseMarksNobodyDown) {
 }
 
 TEST(FailureDetectorTest, ViewOfAnIsolatedNodeDoesNotSpread) {
-  TestCluster cluster(1, 20, 1);
+  MetadataCluster cluster(1, 20, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   TestNode& isolated = cluster.nodes[7];
   size_t isolated_down_count = 0;
@@ -79,7 +79,7 @@ TEST(FailureDetectorTest, ViewOfAnIsolatedNodeDoesNotSpread) {
 }
 
 TEST(FailureDetectorTest, RemovedNodesDoNotDelayTheEndOfAPartition) {
-  TestCluster cluster(1, 5, 1);
+  MetadataCluster cluster(1, 5, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   for (int count = 0; count < 60; ++count) cluster.add_node(1);
   ASSERT_TRUE(cluster.start_all_nodes());
@@ -106,7 +106,7 @@ TEST(FailureDetectorTest, RemovedNodesDoNotDelayTheEndOfAPartition) {
 }
 
 TEST(FailureDetectorTest, DetectsTheLossOfHalfOfTheIds) {
-  TestCluster cluster(1, 60, 1);
+  MetadataCluster cluster(1, 60, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   for (NodeId id = 30; id < 60; ++id) cluster.get_node_by_id(id).machine->cut_power();
   cluster.simulation.run_for(6s);
@@ -116,7 +116,7 @@ TEST(FailureDetectorTest, DetectsTheLossOfHalfOfTheIds) {
   }
 }
 
-double measure_idle_frames_per_second(TestCluster& cluster) {
+double measure_idle_frames_per_second(MetadataCluster& cluster) {
   const auto count_frames = [&] {
     double total = 0;
     for (TestNode& node : cluster.nodes) {
@@ -133,11 +133,11 @@ double measure_idle_frames_per_second(TestCluster& cluster) {
 
 TEST(FailureDetectorTest, LargeClusterHasConstantTrafficAndDetectsFailures) {
   const double small_cluster_rate = [] {
-    TestCluster small_cluster(1, 20, 1);
+    MetadataCluster small_cluster(1, 20, 1);
     EXPECT_TRUE(small_cluster.start_all_nodes());
     return measure_idle_frames_per_second(small_cluster);
   }();
-  TestCluster cluster(1, 100, 1);
+  MetadataCluster cluster(1, 100, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   EXPECT_LE(measure_idle_frames_per_second(cluster), small_cluster_rate);
   ASSERT_OK(cluster.change_schema(cluster.nodes[50], make_keyspace("features")));

@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 
 #include "cluster/messages.h"
-#include "cluster/node_storage.h"
-#include "cluster/replica_groups.h"
+#include "cluster/metadata_log/node_storage.h"
+#include "cluster/tokens/replica_groups.h"
 #include "cluster/transport.h"
 #include "model/features.h"
-#include "test_cluster.h"
+#include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
 namespace {
@@ -14,8 +14,8 @@ using testing::HasSubstr;
 
 Uuid get_cluster_id(const TestNode& node) { return node.get_metadata().get_topology().cluster_id; }
 
-void expect_refusal(TestCluster& cluster, TestNode& node, ErrorCode code, const char* reason) {
-  TestCluster::start_node(node);
+void expect_refusal(MetadataCluster& cluster, TestNode& node, ErrorCode code, const char* reason) {
+  MetadataCluster::start_node(node);
   const Result<> result = cluster.wait_for_start(node);
   ASSERT_EQ(get_error_code(result), code);
   EXPECT_THAT(result.error().message, HasSubstr(reason));
@@ -27,7 +27,7 @@ void wipe_node(TestNode& node) {
 }
 
 TEST(FormationTest, SingleNodeFoundsClusterWithoutSeeds) {
-  TestCluster cluster(1, 1);
+  MetadataCluster cluster(1, 1);
   cluster.nodes[0].options.seeds.clear();
   ASSERT_TRUE(cluster.start_all_nodes());
   EXPECT_EQ(cluster.nodes[0].get_metadata().get_ring().get_tokens().size(), 30);
@@ -35,9 +35,9 @@ TEST(FormationTest, SingleNodeFoundsClusterWithoutSeeds) {
 }
 
 TEST(FormationTest, ThreeNodesAreVotersWhenTheyHaveStarted) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   cluster.nodes[0].options.founding_delay = 0s;
-  for (TestNode& node : cluster.nodes) TestCluster::start_node(node);
+  for (TestNode& node : cluster.nodes) MetadataCluster::start_node(node);
   for (TestNode& node : cluster.nodes) ASSERT_OK(cluster.wait_for_start(node));
   EXPECT_LT(cluster.simulation.get_elapsed_time(), 1s);
   cluster.nodes[0].machine->cut_power();
@@ -47,10 +47,10 @@ TEST(FormationTest, ThreeNodesAreVotersWhenTheyHaveStarted) {
 TEST(FormationTest, FormsOneClusterInAnyOrderDespitePowerLoss) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
-    TestCluster cluster(seed, 2 + seed % 6, 1);
+    MetadataCluster cluster(seed, 2 + seed % 6, 1);
     Random& random = cluster.simulation.get_random();
     for (int step = 0; step < 30; ++step) {
-      TestCluster::start_node(cluster.nodes[random.draw_below(cluster.nodes.size())]);
+      MetadataCluster::start_node(cluster.nodes[random.draw_below(cluster.nodes.size())]);
       cluster.simulation.run_for(1ms * random.draw_below(random.draw_bool(0.5) ? 10 : 100));
     }
     ASSERT_TRUE(cluster.start_all_nodes());
@@ -62,23 +62,23 @@ TEST(FormationTest, FormsOneClusterInAnyOrderDespitePowerLoss) {
 }
 
 TEST(FormationTest, WaitsForEverySeedBeforeFounding) {
-  TestCluster cluster(1, 3);
-  TestCluster::start_node(cluster.nodes[0]);
-  TestCluster::start_node(cluster.nodes[1]);
+  MetadataCluster cluster(1, 3);
+  MetadataCluster::start_node(cluster.nodes[0]);
+  MetadataCluster::start_node(cluster.nodes[1]);
   cluster.simulation.run_for(30s);
   EXPECT_FALSE(cluster.nodes[0].start_result);
   EXPECT_TRUE(cluster.start_all_nodes());
 }
 
 TEST(FormationTest, FirstSeedWithEmptyDiskRejoinsAndNeverFounds) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
   TestNode& founder = cluster.nodes[0];
   const NodeInfo original = founder.get_metadata().get_local_node();
   const Uuid cluster_id = get_cluster_id(founder);
   for (TestNode& node : cluster.nodes) node.machine->cut_power();
   founder.machine->get_disk().wipe_contents();
-  TestCluster::start_node(founder);
+  MetadataCluster::start_node(founder);
   cluster.simulation.run_for(30s);
   EXPECT_FALSE(founder.start_result);
 
@@ -93,7 +93,7 @@ TEST(FormationTest, FirstSeedWithEmptyDiskRejoinsAndNeverFounds) {
 }
 
 TEST(FormationTest, NewNodeNeedsATransitionOnceTablesExist) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
   ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features")));
   cluster.add_node(3);
@@ -109,7 +109,7 @@ TEST(FormationTest, NewNodeNeedsATransitionOnceTablesExist) {
 }
 
 TEST(FormationTest, FormsCompleteGroupsThoughTheRacksStartOneAfterAnother) {
-  TestCluster cluster(1, 3, 1);
+  MetadataCluster cluster(1, 3, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   while (cluster.nodes.size() < 9) {
     const size_t rack_number = cluster.nodes.size() / 3 + 1;
@@ -130,7 +130,7 @@ TEST(FormationTest, JoinThatRacesWithTheFirstTableMovesNoTokenAfterIt) {
   std::set<bool> orders;
   for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
-    TestCluster cluster(seed, 3, 1);
+    MetadataCluster cluster(seed, 3, 1);
     ASSERT_TRUE(cluster.start_all_nodes());
     TestNode& founder = cluster.nodes[0];
     ASSERT_OK(cluster.change_schema(founder, make_keyspace("features")));
@@ -139,7 +139,7 @@ TEST(FormationTest, JoinThatRacesWithTheFirstTableMovesNoTokenAfterIt) {
       disk.min_latency = disk.max_latency = 1ms;
     }
     const std::vector<Token> old_tokens = founder.get_metadata().get_local_node().tokens;
-    TestCluster::start_node(cluster.add_node(1));
+    MetadataCluster::start_node(cluster.add_node(1));
     cluster.simulation.run_for(200us * seed);
     founder.machine->spawn_task([&]() -> Task<> {
       EXPECT_OK(co_await founder.services[0]->change_schema(make_table("features", "users")));
@@ -153,7 +153,7 @@ TEST(FormationTest, JoinThatRacesWithTheFirstTableMovesNoTokenAfterIt) {
 }
 
 TEST(FormationTest, RefusesAnotherClusterName) {
-  TestCluster cluster(1, 1);
+  MetadataCluster cluster(1, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   TestNode& foreign_node = cluster.add_node();
   foreign_node.options.cluster_name = "other";
@@ -163,14 +163,14 @@ TEST(FormationTest, RefusesAnotherClusterName) {
 }
 
 TEST(FormationTest, IgnoresAnotherClusterAtAMembersAddress) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
   TestNode& foreign_node = cluster.nodes[2];
   const NodeId old_id = foreign_node.get_id();
   wipe_node(foreign_node);
   foreign_node.options.seeds.clear();
   cluster.simulation.isolate_machine(*foreign_node.machine);  // Otherwise it rejoins.
-  TestCluster::start_node(foreign_node);
+  MetadataCluster::start_node(foreign_node);
   ASSERT_OK(cluster.wait_for_start(foreign_node));
   cluster.simulation.heal_network();
   cluster.simulation.run_for(10s);
@@ -183,12 +183,12 @@ TEST(FormationTest, IgnoresAnotherClusterAtAMembersAddress) {
 }
 
 TEST(FormationTest, RefusesChangedOrInvalidSettings) {
-  TestCluster cluster(1, 1);
+  MetadataCluster cluster(1, 1);
   TestNode& node = cluster.nodes[0];
   node.options.ignore_msb = 0;
   expect_refusal(cluster, node, ErrorCode::invalid_configuration, "ignore_msb=0");
   node.options.ignore_msb = 12;
-  TestCluster::start_node(node);
+  MetadataCluster::start_node(node);
   ASSERT_OK(cluster.wait_for_start(node));
   node.options.rack = "rack2";
   expect_refusal(cluster, node, ErrorCode::invalid_configuration, "rack=rack2");
@@ -199,7 +199,7 @@ uint64_t get_incarnation(const TestNode& node) {
 }
 
 // The log still accepts a change when `node` is needed for the quorum.
-void expect_node_votes(TestCluster& cluster, TestNode& node) {
+void expect_node_votes(MetadataCluster& cluster, TestNode& node) {
   cluster.simulation.run_for(5s);
   cluster.nodes[&node == &cluster.nodes[2] ? 1 : 2].machine->cut_power();
   EXPECT_OK(cluster.change_schema(node, make_keyspace("last")));
@@ -209,7 +209,7 @@ TEST(FormationTest, RebuildsADamagedFile) {
   for (const std::string_view file_name : {"identity", "raft", "metadata"}) {
     for (const size_t index : {0, 1}) {
       SCOPED_TRACE(file_name);
-      TestCluster cluster(1, 3);
+      MetadataCluster cluster(1, 3);
       ASSERT_TRUE(cluster.start_all_nodes());
       TestNode& node = cluster.nodes[index];
       ASSERT_OK(cluster.change_schema(node, make_keyspace("features")));
@@ -217,7 +217,7 @@ TEST(FormationTest, RebuildsADamagedFile) {
       const uint64_t incarnation = get_incarnation(node);
       node.machine->cut_power();
       node.machine->get_disk().corrupt_byte(
-          fmt::format("{}/{}", TestCluster::kDirectory, file_name), 14);
+          fmt::format("{}/{}", MetadataCluster::kDirectory, file_name), 14);
       ASSERT_TRUE(cluster.start_all_nodes());
       expect_node_votes(cluster, node);
       EXPECT_EQ(get_incarnation(node) != incarnation, file_name == "raft");
@@ -226,7 +226,7 @@ TEST(FormationTest, RebuildsADamagedFile) {
 }
 
 TEST(FormationTest, VoterWithAnOldDiskDoesNotVoteUnderItsOldId) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
   TestNode& node = cluster.nodes[1];
   const uint64_t incarnation = get_incarnation(node);
@@ -237,7 +237,7 @@ TEST(FormationTest, VoterWithAnOldDiskDoesNotVoteUnderItsOldId) {
   for (int restoration = 0; restoration < 2; ++restoration) {
     node.machine->cut_power();
     node.machine->get_disk().restore_snapshot(old_disk);
-    if (!cluster.nodes[0].machine->is_running()) TestCluster::start_node(cluster.nodes[0]);
+    if (!cluster.nodes[0].machine->is_running()) MetadataCluster::start_node(cluster.nodes[0]);
     cluster.simulation.run_for(100ms);
     ASSERT_TRUE(cluster.start_all_nodes());
     cluster.simulation.run_for(10s);
@@ -249,7 +249,7 @@ TEST(FormationTest, VoterWithAnOldDiskDoesNotVoteUnderItsOldId) {
 
 // Only the leader, node 0, has received the later messages of node 1.
 TEST(FormationTest, VoterWithAnOldDiskTakesANewIdWhenItsWitnessReturns) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
   TestNode& node = cluster.nodes[1];
   cluster.simulation.run_for(5s);
@@ -261,7 +261,7 @@ TEST(FormationTest, VoterWithAnOldDiskTakesANewIdWhenItsWitnessReturns) {
   cluster.nodes[0].machine->cut_power();
   node.machine->cut_power();
   node.machine->get_disk().restore_snapshot(old_disk);
-  TestCluster::start_node(node);
+  MetadataCluster::start_node(node);
   ASSERT_OK(cluster.wait_for_start(node));
   cluster.simulation.run_for(10s);
   ASSERT_EQ(get_incarnation(node), incarnation);
@@ -272,7 +272,8 @@ TEST(FormationTest, VoterWithAnOldDiskTakesANewIdWhenItsWitnessReturns) {
 }
 
 // Sends node 0 the JoinRequest of the previous release.
-Result<MetadataState> request_join_as_old_version(TestCluster& cluster, bool needs_relay = false) {
+Result<MetadataState> request_join_as_old_version(MetadataCluster& cluster,
+                                                  bool needs_relay = false) {
   const TestNode& old_node = cluster.add_node(1);
   old_node.machine->start_process([]() -> Task<> { co_return; });
   TestNode& member = cluster.nodes[0];
@@ -292,7 +293,7 @@ Result<MetadataState> request_join_as_old_version(TestCluster& cluster, bool nee
 }
 
 Task<> lower_stored_feature_level() {
-  NodeStorage storage(TestCluster::kDirectory);
+  NodeStorage storage(MetadataCluster::kDirectory);
   MetadataState state = (co_await storage.load_state())->metadata.value();
   auto schema = std::make_shared<Schema>(*state.schema);
   schema->feature_level = kLatestFeatureLevel - 1;
@@ -304,7 +305,7 @@ TEST(FormationTest, JoinOfAnOldVersionAndNewFeatureLevelExcludeEachOther) {
   int admission_count = 0;
   int upgrade_count = 0;
   for (Duration join_delay{}; join_delay < 1500ms; join_delay += 10ms) {
-    TestCluster cluster(1, 4, 1);
+    MetadataCluster cluster(1, 4, 1);
     ASSERT_TRUE(cluster.start_all_nodes());
     // Without a table, an admission is never appended behind an unapplied entry.
     ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features")));
@@ -317,7 +318,7 @@ TEST(FormationTest, JoinOfAnOldVersionAndNewFeatureLevelExcludeEachOther) {
     cluster.simulation.run_for(1s);
     // Node 3 runs long enough to witness the Raft state of the others, but not to confirm an
     // upgrade.
-    for (TestNode& node : cluster.nodes) TestCluster::start_node(node);
+    for (TestNode& node : cluster.nodes) MetadataCluster::start_node(node);
     cluster.simulation.run_for(500ms);
     cluster.nodes[3].machine->cut_power();
     for (const TestNode& node : cluster.nodes) {
@@ -326,7 +327,7 @@ TEST(FormationTest, JoinOfAnOldVersionAndNewFeatureLevelExcludeEachOther) {
       }
     }
     cluster.simulation.run_for(10s);
-    TestCluster::start_node(cluster.nodes[3]);
+    MetadataCluster::start_node(cluster.nodes[3]);
     cluster.simulation.run_for(join_delay);
     const Result<MetadataState> response =
         request_join_as_old_version(cluster, /*needs_relay=*/true);
@@ -344,7 +345,7 @@ TEST(FormationTest, JoinOfAnOldVersionAndNewFeatureLevelExcludeEachOther) {
 }
 
 TEST(FormationTest, UpgradedClusterAdmitsNoOldVersion) {
-  TestCluster cluster(1, 1);
+  MetadataCluster cluster(1, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   const Result<MetadataState> state = request_join_as_old_version(cluster);
   ASSERT_EQ(get_error_code(state), ErrorCode::invalid_configuration);
@@ -352,7 +353,7 @@ TEST(FormationTest, UpgradedClusterAdmitsNoOldVersion) {
 }
 
 TEST(FormationTest, UpgradedClusterRejectsConnectionsOfAnOldVersion) {
-  TestCluster cluster(1, 1);
+  MetadataCluster cluster(1, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   const TestNode& old_node = cluster.add_node(1);
   old_node.machine->start_process([]() -> Task<> { co_return; });
@@ -382,7 +383,7 @@ TEST(FormationTest, FeatureLevelRisesOnlyWithTheConfirmedTopology) {
 }
 
 TEST(FormationTest, MovesVotesToRacksThatJoinLater) {
-  TestCluster cluster(1, 5, 1);
+  MetadataCluster cluster(1, 5, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   cluster.simulation.run_for(2s);
   for (const char* rack : {"rack2", "rack2", "rack3"}) cluster.add_node(1).options.rack = rack;
@@ -397,7 +398,7 @@ TEST(FormationTest, MovesVotesToRacksThatJoinLater) {
 }
 
 TEST(FormationTest, KeepsFiveVotersAndReplacesAFailedOne) {
-  TestCluster cluster(1, 8, 1);
+  MetadataCluster cluster(1, 8, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   cluster.simulation.run_for(2s);
   for (int round = 0; round < 3; ++round) {

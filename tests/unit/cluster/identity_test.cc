@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/start_progress.h"
-#include "test_cluster.h"
+#include "cluster/membership/start_progress.h"
+#include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
 namespace {
@@ -32,12 +32,12 @@ class IdentityTest : public testing::Test {
   }
 
   Result<> start_node(TestNode& node) {
-    TestCluster::start_node(node);
+    MetadataCluster::start_node(node);
     return cluster.wait_for_start(node);
   }
 
   void expect_start_to_wait(TestNode& node, const char* reason) {
-    TestCluster::start_node(node);
+    MetadataCluster::start_node(node);
     cluster.simulation.run_for(60s);
     ASSERT_FALSE(node.start_result);
     EXPECT_THAT(node.services[0]->get_start_progress().get_wait_reason(), HasSubstr(reason));
@@ -54,7 +54,7 @@ class IdentityTest : public testing::Test {
 
   static constexpr const char* kOtherMachineReason = "is not known to have that member's machine";
 
-  TestCluster cluster{1, 4, 1};
+  MetadataCluster cluster{1, 4, 1};
   std::deque<TestNode>& nodes = cluster.nodes;
   Uuid cluster_id;
 };
@@ -145,7 +145,7 @@ TEST_F(IdentityTest, StartOnAnotherMachineAtTheSameAddressFencesTheEarlierProces
   nodes[3].machine->replace_hardware();
   expect_start_to_wait(nodes[3], "could form a quorum");
   expect_start_to_wait(nodes[3], "could form a quorum");
-  TestCluster::start_node(nodes[2]);
+  MetadataCluster::start_node(nodes[2]);
   EXPECT_OK(cluster.wait_for_start(nodes[3]));
 }
 

@@ -1,4 +1,4 @@
-#include "test_cluster.h"
+#include "unit/cluster/metadata_cluster.h"
 
 // A proposal is delayed until its statement has timed out and has been repeated on another node.
 namespace widecore::cluster {
@@ -40,7 +40,7 @@ class LateProposalTest : public testing::TestWithParam<int> {
     EXPECT_NE(leader.get_metadata().get_schema().find_table("features", "users"), nullptr);
   }
 
-  TestCluster cluster{1, 5};
+  MetadataCluster cluster{1, 5};
   Simulation& simulation = cluster.simulation;
   TestNode& leader = cluster.nodes[0];
   TestNode& sender = cluster.nodes[1];

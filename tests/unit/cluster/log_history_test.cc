@@ -1,4 +1,4 @@
-#include "cluster/metadata_state.h"
+#include "cluster/metadata_log/metadata_state.h"
 #include "support/coroutine_test.h"
 
 namespace widecore::cluster {

@@ -1,12 +1,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "cluster/node_storage.h"
-#include "cluster/quorum_recovery.h"
-#include "cluster/start_progress.h"
+#include "cluster/membership/start_progress.h"
+#include "cluster/metadata_log/node_storage.h"
+#include "cluster/metadata_log/quorum_recovery.h"
 #include "cql/plan/statement_plan.h"
 #include "cql/statement_id.h"
-#include "test_cluster.h"
+#include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
 namespace {
@@ -36,7 +36,7 @@ class MetadataForkTest : public testing::Test {
   }
 
   void restart_nodes(const std::vector<size_t>& indexes) {
-    for (const size_t index : indexes) TestCluster::start_node(nodes[index]);
+    for (const size_t index : indexes) MetadataCluster::start_node(nodes[index]);
     for (const size_t index : indexes) ASSERT_OK(cluster.wait_for_start(nodes[index]));
   }
 
@@ -99,7 +99,7 @@ class MetadataForkTest : public testing::Test {
     EXPECT_OK(create_keyspace(1, "last"));
   }
 
-  TestCluster cluster;
+  MetadataCluster cluster;
   std::deque<TestNode>& nodes = cluster.nodes;
 };
 
@@ -121,13 +121,13 @@ TEST_F(MetadataForkTest, RolledBackFounderWithoutMetadataWaitsForItsWitness) {
   ASSERT_OK(create_keyspace(2, "acknowledged"));
   for (const size_t index : {0, 2}) nodes[index].machine->cut_power();
   nodes[0].machine->get_disk().restore_snapshot(old_disk);
-  nodes[0].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
-  TestCluster::start_node(nodes[0]);
+  nodes[0].machine->get_disk().remove_file(fmt::format("{}/metadata", MetadataCluster::kDirectory));
+  MetadataCluster::start_node(nodes[0]);
   cluster.simulation.run_for(1s);
   restart_nodes({1});
   ASSERT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
   EXPECT_THAT(list_problems(1), Contains(HasSubstr("until it hears from 10.0.0.3:7000")));
-  TestCluster::start_node(nodes[2]);
+  MetadataCluster::start_node(nodes[2]);
   ASSERT_OK(cluster.wait_for_start(nodes[0]));
   cluster.simulation.run_for(15s);
   expect_one_log_with_keyspace("acknowledged");
@@ -138,9 +138,10 @@ TEST_F(MetadataForkTest, FounderWithoutMetadataRestartsBesideADeadVoter) {
   for (const int outage_seconds : {0, 30}) {
     cluster.simulation.run_for(10s);
     nodes[0].machine->cut_power();
-    nodes[0].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
+    nodes[0].machine->get_disk().remove_file(
+        fmt::format("{}/metadata", MetadataCluster::kDirectory));
     cluster.simulation.run_for(outage_seconds * 1s);
-    TestCluster::start_node(nodes[0]);
+    MetadataCluster::start_node(nodes[0]);
     cluster.simulation.run_for(5s);
     confirm_disks({0});
     ASSERT_OK(cluster.wait_for_start(nodes[0]));
@@ -152,7 +153,7 @@ TEST_F(MetadataForkTest, AllNodesRestoreTheirMetadataFromTheLog) {
   ASSERT_OK(create_keyspace(0, "first"));
   for (TestNode& node : nodes) {
     node.machine->cut_power();
-    node.machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
+    node.machine->get_disk().remove_file(fmt::format("{}/metadata", MetadataCluster::kDirectory));
   }
   expect_one_log_with_keyspace("first");
 }
@@ -181,7 +182,7 @@ TEST_F(MetadataForkTest, RebootedVotersAdmitAnEmptyOneAfterAConfirmation) {
   ASSERT_OK(create_keyspace(0, "first"));
   for (TestNode& node : nodes) node.machine->cut_power();
   nodes[0].machine->get_disk().wipe_contents();
-  for (TestNode& node : nodes) TestCluster::start_node(node);
+  for (TestNode& node : nodes) MetadataCluster::start_node(node);
   ASSERT_EQ(get_error_code(cluster.wait_for_start(nodes[0])), ErrorCode::timeout);
   EXPECT_THAT(nodes[0].services[0]->get_start_progress().get_wait_reason(),
               HasSubstr("waits for the Raft state of 10.0.0.1:7000"));
@@ -245,7 +246,7 @@ class AwaitedVoterTest : public MetadataForkTest {
 
   void expect_join_to_end_no_wait(TestNode& node) {
     node.options.seeds = {nodes[1].get_address()};
-    TestCluster::start_node(node);
+    MetadataCluster::start_node(node);
     EXPECT_EQ(get_error_code(cluster.wait_for_start(node)), ErrorCode::timeout);
     EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
     node.machine->cut_power();
@@ -286,7 +287,7 @@ TEST_F(MetadataForkTest, VoterWithoutMetadataAnswersFromItsRaftFile) {
   ASSERT_OK(create_keyspace(2, "acknowledged"));
   for (const size_t index : {1, 2}) nodes[index].machine->cut_power();
   nodes[1].machine->get_disk().restore_snapshot(old_disk);
-  nodes[2].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
+  nodes[2].machine->get_disk().remove_file(fmt::format("{}/metadata", MetadataCluster::kDirectory));
   expect_one_log_with_keyspace("acknowledged");
 }
 
@@ -315,7 +316,7 @@ class InterruptedPromotionTest : public MetadataForkTest {
     constexpr size_t kHeaderSize = 8;
     constexpr size_t kChecksumSize = 4;
     const std::string contents(
-        *node.machine->get_disk().read_file(fmt::format("{}/raft", TestCluster::kDirectory)));
+        *node.machine->get_disk().read_file(fmt::format("{}/raft", MetadataCluster::kDirectory)));
     const Result<RaftRecord> record = deserialize<RaftRecord>(
         contents.substr(kHeaderSize, contents.size() - kHeaderSize - kChecksumSize));
     return std::ranges::any_of(record.value().state.entries, [](const raft::LogEntry& entry) {
@@ -335,7 +336,7 @@ TEST_F(InterruptedPromotionTest, ConfirmedVotersElectALeaderWithTheVoteOfTheSucc
   ASSERT_TRUE(cluster.simulation.run_until([&] { return has_stored_promotion(leader); }, 1min));
   ASSERT_FALSE(has_stored_promotion(follower));
   for (TestNode* node : {&leader, &follower}) node->machine->kill_process();
-  for (TestNode* node : {&leader, &follower}) TestCluster::start_node(*node);
+  for (TestNode* node : {&leader, &follower}) MetadataCluster::start_node(*node);
   for (TestNode* node : {&leader, &follower}) ASSERT_OK(cluster.wait_for_start(*node));
   // The answer of the successor must not verify the leader.
   EXPECT_EQ(get_error_code(cluster.change_schema(leader, make_keyspace("fork"))),
@@ -361,7 +362,7 @@ TEST_P(DivergedNodeTest, OnlyTheNodeThatDiffersFromTheQuorumStops) {
     ASSERT_OK(create_keyspace(1, fmt::format("fork{}", number)));
   }
   cluster.simulation.run_for(5s);
-  TestCluster::start_node(nodes[0]);
+  MetadataCluster::start_node(nodes[0]);
   ASSERT_TRUE(cluster.wait_until([&] { return !nodes[0].machine->is_running(); }, 10s));
   EXPECT_THAT(list_problems(2), Contains(HasSubstr("10.0.0.1:7000, because their metadata logs")));
   ASSERT_OK(create_keyspace(2, "later"));
@@ -414,7 +415,7 @@ TEST_F(FiveVoterForkTest, LostDiskOfOneOfTwoDownVotersReleasesNoRolledBackOne) {
   roll_back_beside_two_down_voters();
   nodes[4].machine->get_disk().wipe_contents();
   nodes[4].options.seeds = {nodes[1].get_address()};
-  TestCluster::start_node(nodes[4]);
+  MetadataCluster::start_node(nodes[4]);
   cluster.simulation.run_for(20s);
   EXPECT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
   expect_one_log_with_keyspace("acknowledged");
@@ -451,7 +452,7 @@ TEST_F(FiveVoterForkTest, RecoveryAdmitsTheReplacementOfOneOfTwoDeadVoters) {
   TestNode& replacement = cluster.add_node();
   replacement.options.replaced_address = nodes[4].get_address();
   replacement.options.seeds = {nodes[1].get_address()};
-  TestCluster::start_node(replacement);
+  MetadataCluster::start_node(replacement);
   ASSERT_EQ(get_error_code(create_keyspace(1, "fork")), ErrorCode::unavailable);
   ASSERT_OK(recover_quorum(2, lost_nodes));
   EXPECT_OK(cluster.wait_for_start(replacement));
@@ -487,7 +488,8 @@ class QuorumRecoveryTest : public MetadataForkTest {
     const std::set<NodeId> lost_nodes = {nodes[1].get_id(), nodes[2].get_id()};
     for (const size_t index : {1, 2}) nodes[index].machine->cut_power();
     nodes[1].machine->get_disk().wipe_contents();
-    nodes[2].machine->get_disk().remove_file(fmt::format("{}/metadata", TestCluster::kDirectory));
+    nodes[2].machine->get_disk().remove_file(
+        fmt::format("{}/metadata", MetadataCluster::kDirectory));
     nodes[2].options.has_stored_data = true;
     restart_nodes({0});
     EXPECT_OK(recover_quorum(0, lost_nodes));
@@ -694,7 +696,7 @@ TEST_F(QuorumRecoveryTest, OnlySurvivorRecoversAtANewAddress) {
   const std::set<NodeId> lost_nodes = {nodes[0].get_id(), nodes[1].get_id()};
   for (TestNode& node : nodes) node.machine->cut_power();
   cluster.simulation.swap_addresses(*nodes[2].machine, cluster.simulation.add_machine());
-  TestCluster::start_node(nodes[2]);
+  MetadataCluster::start_node(nodes[2]);
   ASSERT_EQ(get_error_code(cluster.wait_for_start(nodes[2])), ErrorCode::timeout);
   ASSERT_TRUE(nodes[2].services[0]->get_start_progress().force_takeover());
   ASSERT_OK(cluster.wait_for_start(nodes[2]));
@@ -709,7 +711,7 @@ TEST_F(QuorumRecoveryTest, SurvivorReadmitsTwoEmptyNodes) {
   for (const size_t index : {0, 1}) {
     nodes[index].machine->cut_power();
     nodes[index].machine->get_disk().wipe_contents();
-    TestCluster::start_node(nodes[index]);
+    MetadataCluster::start_node(nodes[index]);
   }
   restart_nodes({2});
   EXPECT_EQ(get_error_code(recover_quorum(2, {*lost_nodes.begin()})), ErrorCode::unavailable);
@@ -723,7 +725,8 @@ TEST_F(QuorumRecoveryTest, NodeWithoutRaftStateUsesTheLogOfAnother) {
   ASSERT_OK(create_keyspace(0, "first"));
   nodes[1].machine->cut_power();
   for (const size_t index : {1, 2}) {
-    nodes[index].machine->get_disk().remove_file(fmt::format("{}/raft", TestCluster::kDirectory));
+    nodes[index].machine->get_disk().remove_file(
+        fmt::format("{}/raft", MetadataCluster::kDirectory));
   }
   restart_nodes({1, 2});
   cluster.simulation.run_for(20s);
@@ -820,7 +823,7 @@ TEST_F(FiveVoterForkTest, DivergedMajorityStopsAfterARecovery) {
   restart_nodes({3, 4});
   ASSERT_OK(recover_quorum(3, lost_nodes));
   ASSERT_OK(create_keyspace(3, "recovered"));
-  for (const size_t index : {0, 1, 2}) TestCluster::start_node(nodes[index]);
+  for (const size_t index : {0, 1, 2}) MetadataCluster::start_node(nodes[index]);
   cluster.simulation.run_for(30s);
   ASSERT_TRUE(nodes[3].is_serving() && nodes[4].is_serving());
   EXPECT_THAT(list_problems(3), Contains(HasSubstr("metadata logs have diverged")));

@@ -1,4 +1,4 @@
-#include "cluster/replica_groups.h"
+#include "cluster/tokens/replica_groups.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 #include <set>
 
 #include "cluster/cluster_options.h"
-#include "cluster/token_allocator.h"
+#include "cluster/tokens/token_allocator.h"
 
 namespace widecore::cluster {
 namespace {

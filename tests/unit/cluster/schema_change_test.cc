@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "cluster/membership/start_progress.h"
 #include "cluster/messages.h"
-#include "cluster/metadata_state.h"
-#include "cluster/start_progress.h"
+#include "cluster/metadata_log/metadata_state.h"
 #include "cluster/transport.h"
-#include "test_cluster.h"
+#include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
 namespace {
@@ -25,7 +25,7 @@ class SchemaChangeTest : public testing::Test {
     ASSERT_OK(cluster.change_schema(cluster.nodes[6], make_table("features", "users")));
   }
 
-  TestCluster cluster{1, 7};
+  MetadataCluster cluster{1, 7};
 };
 
 TEST_F(SchemaChangeTest, ReturnsWhenEveryCoreOfEveryNodeHasTheChange) {
@@ -89,7 +89,7 @@ TEST_F(SchemaChangeTest, AcceptsAVectorTypeBeforeACrashIsDetected) {
 TEST_F(SchemaChangeTest, RestartsAloneFromPersistedMetadata) {
   for (TestNode& node : cluster.nodes) node.machine->cut_power();
   for (TestNode& node : cluster.nodes) {
-    TestCluster::start_node(node);
+    MetadataCluster::start_node(node);
     ASSERT_OK(cluster.wait_for_start(node));
     EXPECT_NE(get_table_id(node, 1), 0);
     EXPECT_EQ(get_error_code(cluster.change_schema(node, make_keyspace("other"))),
@@ -106,7 +106,7 @@ TEST_F(SchemaChangeTest, NodesThatMissedMuchCatchUpBeforeTheyServe) {
   for (int index = 0; index < 100; ++index) {
     ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace(fmt::format("k{}", index))));
   }
-  TestCluster::start_node(voter);
+  MetadataCluster::start_node(voter);
   ASSERT_OK(cluster.wait_for_start(voter));
   EXPECT_EQ(voter.get_metadata(1).get_schema().keyspaces.size(), 101);
 }
@@ -123,7 +123,7 @@ TEST_F(SchemaChangeTest, NodeThatCannotSaveAChangeAppliesItAndSavesItLater) {
   node.machine->get_disk().get_options().write_error_probability = 0;
   cluster.simulation.run_for(2s);
   for (TestNode& each : cluster.nodes) each.machine->cut_power();
-  TestCluster::start_node(node);
+  MetadataCluster::start_node(node);
   ASSERT_OK(cluster.wait_for_start(node));
   EXPECT_NE(node.get_metadata(1).get_schema().find_keyspace("other"), nullptr);
 }
@@ -223,7 +223,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SchemaChangeFaultTest, testing::Range<uint64_t>(
 
 TEST_P(SchemaChangeFaultTest, ChangesAreExactlyOnceAndLinearizable) {
   const uint64_t seed = GetParam();
-  TestCluster cluster(seed, 3 + seed % 5, 1);
+  MetadataCluster cluster(seed, 3 + seed % 5, 1);
   for (TestNode& node : cluster.nodes) node.options.voter_replacement_delay = 2s;
   ASSERT_TRUE(cluster.start_all_nodes());
   Simulation& simulation = cluster.simulation;
@@ -239,7 +239,7 @@ TEST_P(SchemaChangeFaultTest, ChangesAreExactlyOnceAndLinearizable) {
     TestNode& node = draw_node();
     const uint64_t choice = simulation.get_random().draw_below(6);
     if (choice == 0) {
-      TestCluster::start_node(node);
+      MetadataCluster::start_node(node);
       start_client(node);
     } else if (choice == 1) {
       simulation.isolate_machine(*node.machine);
@@ -264,7 +264,7 @@ TEST_P(SchemaChangeFaultTest, ChangesAreExactlyOnceAndLinearizable) {
 
 // Proposes the table directly, as an earlier release does, without check_schema_growth().
 TEST(OversizedSchemaTest, KnownIssueNoNodeJoinsASchemaAboveTheMessageLimit) {
-  TestCluster cluster(1, 1, 1);
+  MetadataCluster cluster(1, 1, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   TestNode& member = cluster.nodes[0];
   ASSERT_OK(cluster.change_schema(member, make_keyspace("ks", 1)));
@@ -300,7 +300,7 @@ TEST(OversizedSchemaTest, KnownIssueNoNodeJoinsASchemaAboveTheMessageLimit) {
   ASSERT_GT(serialize(member.get_metadata().get_schema()).size(), rpc::kMaxPayloadSize);
 
   TestNode& new_node = cluster.add_node(1);
-  TestCluster::start_node(new_node);
+  MetadataCluster::start_node(new_node);
   constexpr const char* kSizeError = "an internode message exceeds";
   std::string wait_reason;
   // Each further attempt would serialize the schema again.

@@ -3,23 +3,23 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "cluster/start_progress.h"
-#include "test_cluster.h"
+#include "cluster/membership/start_progress.h"
+#include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
 namespace {
 
 using testing::HasSubstr;
 
-void start_with_table(TestCluster& cluster, uint32_t replication_factor) {
+void start_with_table(MetadataCluster& cluster, uint32_t replication_factor) {
   ASSERT_TRUE(cluster.start_all_nodes());
   cluster.simulation.run_for(5s);
   ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("features", replication_factor)));
   ASSERT_OK(cluster.change_schema(cluster.nodes[0], make_table("features", "users")));
 }
 
-void expect_start_to_wait(TestCluster& cluster, TestNode& node, const char* reason) {
-  TestCluster::start_node(node);
+void expect_start_to_wait(MetadataCluster& cluster, TestNode& node, const char* reason) {
+  MetadataCluster::start_node(node);
   cluster.simulation.run_for(30s);
   ASSERT_FALSE(node.start_result);
   EXPECT_THAT(node.services[0]->get_start_progress().get_wait_reason(), HasSubstr(reason));
@@ -40,7 +40,7 @@ class SuccessorTest : public testing::Test {
     }
   }
 
-  TestCluster cluster{1, 5};
+  MetadataCluster cluster{1, 5};
   std::deque<TestNode>& nodes = cluster.nodes;
 };
 
@@ -71,7 +71,7 @@ TEST_F(SuccessorTest, OperatorEndsTheWaitForADeadReplica) {
   expect_start_to_wait(cluster, nodes[5], "confirm-disks");
   EXPECT_TRUE(cluster.confirm_disk(nodes[5]));
   EXPECT_OK(cluster.wait_for_start(nodes[5]));
-  TestCluster::start_node(nodes[5]);
+  MetadataCluster::start_node(nodes[5]);
   EXPECT_OK(cluster.wait_for_start(nodes[5]));
 }
 
@@ -85,7 +85,7 @@ TEST_F(SuccessorTest, OperatorEndsTheWaitOfTwoSuccessorsOnOneOfThem) {
 }
 
 TEST(TakeoverTest, NewNodeAtTheAddressOfASoleReplicaLeavesItsIdentityAlone) {
-  TestCluster cluster(1, 4);
+  MetadataCluster cluster(1, 4);
   start_with_table(cluster, 1);
   TestNode& member = cluster.nodes[3];
   const NodeId id = member.get_id();
@@ -102,7 +102,7 @@ TEST(TakeoverTest, NewNodeAtTheAddressOfASoleReplicaLeavesItsIdentityAlone) {
 TEST(TakeoverTest, SoleSeedWithAnEmptyDiskRejoins) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);
-    TestCluster cluster(seed, 3, 1);
+    MetadataCluster cluster(seed, 3, 1);
     TestNode& seed_node = cluster.nodes[0];
     for (TestNode& node : cluster.nodes) node.options.seeds = {seed_node.get_address()};
     if (seed % 2 == 0) seed_node.options.seeds.clear();
@@ -118,7 +118,7 @@ TEST(TakeoverTest, SoleSeedWithAnEmptyDiskRejoins) {
 // Nodes 0 and 1 are the seeds. They lose their disks, and start together.
 void expect_empty_seeds_to_rejoin(uint64_t seed, bool is_lowest_seed_cut_off) {
   SCOPED_TRACE(seed);
-  TestCluster cluster(seed, 6, 1);
+  MetadataCluster cluster(seed, 6, 1);
   std::deque<TestNode>& nodes = cluster.nodes;
   for (TestNode& node : nodes) node.options.seeds.resize(2);
   start_with_table(cluster, 3);
@@ -130,7 +130,7 @@ void expect_empty_seeds_to_rejoin(uint64_t seed, bool is_lowest_seed_cut_off) {
     cluster.simulation.partition_machines(*nodes[0].machine, *nodes[index].machine);
   }
   cluster.simulation.run_for(1700ms * seed);
-  for (const size_t index : {0, 1}) TestCluster::start_node(nodes[index]);
+  for (const size_t index : {0, 1}) MetadataCluster::start_node(nodes[index]);
   cluster.simulation.run_for(10s);
   cluster.simulation.heal_network();
   for (const size_t index : {0, 1}) {
@@ -151,7 +151,7 @@ TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinIfMembersReachOnlyTheSecond) {
 void expect_moved_seeds_to_rejoin(uint64_t seed, Duration downtime,
                                   bool has_earlier_resolver_timeout = false) {
   SCOPED_TRACE(seed);
-  TestCluster cluster(seed, 6, 1);
+  MetadataCluster cluster(seed, 6, 1);
   std::deque<TestNode>& nodes = cluster.nodes;
   for (TestNode& node : nodes) {
     node.options.seeds.resize(2);
@@ -178,7 +178,7 @@ void expect_moved_seeds_to_rejoin(uint64_t seed, Duration downtime,
   cluster.simulation.run_for(downtime);
   for (const size_t index : {0, 1}) {
     nodes[index].options.seeds = {nodes[0].get_address(), nodes[1].get_address()};
-    TestCluster::start_node(nodes[index]);
+    MetadataCluster::start_node(nodes[index]);
   }
   for (const size_t index : {0, 1}) {
     ASSERT_OK(cluster.wait_for_start(nodes[index]));
@@ -200,7 +200,7 @@ TEST(TakeoverTest, AllSeedsWithEmptyDisksRejoinAtNewAddressesAfterAnEarlierResol
 
 // Returns whether the lowest seed has started before name resolution becomes fast again.
 bool expect_seeds_to_rejoin_after_slow_resolution(Duration latency) {
-  TestCluster cluster(1, 6, 1);
+  MetadataCluster cluster(1, 6, 1);
   std::deque<TestNode>& nodes = cluster.nodes;
   for (TestNode& node : nodes) {
     node.options.seeds.resize(2);
@@ -212,7 +212,7 @@ bool expect_seeds_to_rejoin_after_slow_resolution(Duration latency) {
     nodes[index].machine->cut_power();
     nodes[index].machine->get_disk().wipe_contents();
   }
-  for (const size_t index : {0, 1}) TestCluster::start_node(nodes[index]);
+  for (const size_t index : {0, 1}) MetadataCluster::start_node(nodes[index]);
   const bool has_started =
       cluster.simulation.run_until([&] { return nodes[0].start_result.has_value(); }, 2min);
   cluster.simulation.set_network_options({});
@@ -236,7 +236,7 @@ TEST(TakeoverTest, NewClusterFormsAtTheAddressOfAStoppedMember) {
   // Node 2 is a seed of the old cluster, and node 3 is not.
   for (const auto& [index, seed_count] : {std::pair(2, 2), std::pair(3, 2), std::pair(3, 1)}) {
     SCOPED_TRACE(fmt::format("index={} seed_count={}", index, seed_count));
-    TestCluster cluster(1, 4, 1);
+    MetadataCluster cluster(1, 4, 1);
     start_with_table(cluster, 3);
     TestNode& founder = cluster.nodes[index];
     TestNode& second_node = cluster.add_node();
@@ -245,9 +245,9 @@ TEST(TakeoverTest, NewClusterFormsAtTheAddressOfAStoppedMember) {
     founder.options.seeds = {founder.get_address(), second_node.get_address()};
     founder.options.seeds.resize(seed_count);
     second_node.options.seeds = founder.options.seeds;
-    TestCluster::start_node(founder);
+    MetadataCluster::start_node(founder);
     cluster.simulation.run_for(5s);
-    TestCluster::start_node(second_node);
+    MetadataCluster::start_node(second_node);
     ASSERT_OK(cluster.wait_for_start(second_node));
     EXPECT_EQ(second_node.get_metadata().get_nodes().size(), 2);
     EXPECT_EQ(cluster.nodes[0].get_metadata().get_nodes().size(), 4);
@@ -256,7 +256,7 @@ TEST(TakeoverTest, NewClusterFormsAtTheAddressOfAStoppedMember) {
 
 // The members keep connecting to the address in their `seeds`.
 TEST(TakeoverTest, NewClusterFormsAtTheFormerAddressOfAMovedSeed) {
-  TestCluster cluster(1, 3, 1);
+  MetadataCluster cluster(1, 3, 1);
   TestNode& seed_node = cluster.nodes[0];
   for (TestNode& node : cluster.nodes) node.options.seeds = {seed_node.get_address()};
   start_with_table(cluster, 3);
@@ -265,7 +265,7 @@ TEST(TakeoverTest, NewClusterFormsAtTheFormerAddressOfAMovedSeed) {
   seed_node.machine->cut_power();
   cluster.simulation.swap_addresses(*seed_node.machine, *founder.machine);
   for (TestNode* node : {&seed_node, &founder}) {
-    TestCluster::start_node(*node);
+    MetadataCluster::start_node(*node);
     ASSERT_OK(cluster.wait_for_start(*node));
     cluster.simulation.run_for(10s);
   }
@@ -285,14 +285,14 @@ class MovedSoleSeedTest : public testing::Test {
     for (TestNode& node : nodes) node.options.seeds = {nodes[3].get_address()};
     for (const size_t index : {1, 2}) {
       nodes[index].machine->kill_process();
-      TestCluster::start_node(nodes[index]);
+      MetadataCluster::start_node(nodes[index]);
       ASSERT_TRUE(cluster.wait_for_start(nodes[index]));
       cluster.confirm_disk(nodes[index]);
     }
     expect_start_to_wait(cluster, nodes[3], "set host_id");
   }
 
-  TestCluster cluster{1, 3};
+  MetadataCluster cluster{1, 3};
   std::deque<TestNode>& nodes = cluster.nodes;
   Uuid host_id;
 };
@@ -304,7 +304,7 @@ TEST_F(MovedSoleSeedTest, WaitsAndRejoinsByItsHostId) {
   cluster.simulation.heal_network();
   cluster.simulation.run_for(5s);
   nodes[3].options.host_id = host_id;
-  TestCluster::start_node(nodes[3]);
+  MetadataCluster::start_node(nodes[3]);
   ASSERT_OK(cluster.wait_for_start(nodes[3]));
   EXPECT_EQ(nodes[3].get_metadata().get_nodes().size(), 3);
 }
@@ -327,7 +327,7 @@ class EmptySoleSeedTest : public testing::Test {
     cluster.simulation.run_for(10s);
   }
 
-  TestCluster cluster{1, 3};
+  MetadataCluster cluster{1, 3};
   TestNode& seed_node = cluster.nodes[0];
   Uuid old_host_id;
 };
@@ -350,20 +350,20 @@ TEST_F(EmptySoleSeedTest, ReplacementFoundsNoCluster) {
 }
 
 TEST(TakeoverTest, NodeWithoutALinkToTheLeaderIsAdmitted) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   ASSERT_TRUE(cluster.start_all_nodes());
   cluster.simulation.run_for(5s);
   const TestNode& leader =
       cluster.get_node_by_id(*cluster.get_consensus_status(cluster.nodes[0]).leader);
   TestNode& new_node = cluster.add_node();
   cluster.simulation.partition_machines(*leader.machine, *new_node.machine);
-  TestCluster::start_node(new_node);
+  MetadataCluster::start_node(new_node);
   ASSERT_OK(cluster.wait_for_start(new_node));
   EXPECT_EQ(leader.get_metadata().get_nodes().size(), 4);
 }
 
 TEST(TakeoverTest, EmptyNodeWithoutSeedsRejoinsByItsHostId) {
-  TestCluster cluster(1, 4, 1);
+  MetadataCluster cluster(1, 4, 1);
   start_with_table(cluster, 3);
   TestNode& node = cluster.nodes[3];
   node.options.host_id = node.get_metadata().get_local_node().host_id;
@@ -374,19 +374,19 @@ TEST(TakeoverTest, EmptyNodeWithoutSeedsRejoinsByItsHostId) {
 }
 
 TEST(TakeoverTest, NodeWithDataButNoMetadataFoundsNoCluster) {
-  TestCluster cluster(1, 1);
+  MetadataCluster cluster(1, 1);
   cluster.nodes[0].options.has_stored_data = true;
   expect_start_to_wait(cluster, cluster.nodes[0], "empty the data directory");
   EXPECT_FALSE(cluster.nodes[0].services[0]->get_start_progress().force_takeover());
 }
 
 TEST(TakeoverTest, NodeWithForeignDataOrAnotherShardingIsNotAdmitted) {
-  TestCluster cluster(1, 1);
+  MetadataCluster cluster(1, 1);
   ASSERT_TRUE(cluster.start_all_nodes());
   cluster.add_node().options.has_stored_data = true;
   cluster.add_node().options.ignore_msb = 12;
   for (const size_t index : {1, 2}) {
-    TestCluster::start_node(cluster.nodes[index]);
+    MetadataCluster::start_node(cluster.nodes[index]);
     EXPECT_EQ(get_error_code(cluster.wait_for_start(cluster.nodes[index])),
               ErrorCode::invalid_configuration);
   }
@@ -395,7 +395,7 @@ TEST(TakeoverTest, NodeWithForeignDataOrAnotherShardingIsNotAdmitted) {
 
 // Known issues: the nodes that start have the same input as in a run in which they must serve.
 TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
-  TestCluster cluster(1, 3);
+  MetadataCluster cluster(1, 3);
   std::deque<TestNode>& nodes = cluster.nodes;
   start_with_table(cluster, 3);
   for (const size_t index : {1, 2}) {
@@ -406,7 +406,7 @@ TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
     for (const size_t other : {0, 3, 4}) {
       cluster.simulation.partition_machines(*nodes[index].machine, *nodes[other].machine);
     }
-    TestCluster::start_node(nodes[index + 2]);
+    MetadataCluster::start_node(nodes[index + 2]);
   }
   cluster.simulation.run_for(20s);
   ASSERT_OK(cluster.change_schema(nodes[1], make_keyspace("first")));

@@ -1,4 +1,4 @@
-#include "cluster/token_allocator.h"
+#include "cluster/tokens/token_allocator.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/voter_policy.h"
+#include "cluster/metadata_log/voter_policy.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/voter_recovery.h"
+#include "cluster/metadata_log/voter_recovery.h"
 
 #include <gmock/gmock.h>
 
@@ -38,7 +38,7 @@ class VoterRecoveryTest : public testing::Test {
     return {.is_verified = true,
             .log_end = {kTerm, kLastIndex},
             .servers = {witness + 1U},
-            .term = std::max(kTerm, recovery->get_fence_term()),
+            .term = std::max(kTerm, recovery->get_vote_fence_term()),
             .log_voters = state.voters};
   }
 
@@ -105,7 +105,7 @@ TEST_F(VoterRecoveryTest, NodeThatHasLostItsRaftStateIsNoWitness) {
 TEST_F(VoterRecoveryTest, SilentVoterRequiresANewTermAndACompleteLog) {
   start_recovery({1, 2, 3, 4, 5}, 5);
   ASSERT_EQ(receive_answers({1, 2, 3}), fencing);
-  EXPECT_GT(recovery->get_fence_term(), kTerm + 1);
+  EXPECT_GT(recovery->get_vote_fence_term(), kTerm + 1);
   ASSERT_EQ(receive_answers({1, 2}), fencing);
   // The silent leader has completed a commit with node 3 between its two answers.
   WitnessResponse answer = make_answer(3);

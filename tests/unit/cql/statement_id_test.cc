@@ -4,7 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "client/session.h"
-#include "cluster/metadata_state.h"
+#include "cluster/metadata_log/metadata_state.h"
 #include "model/features.h"
 #include "unit/cql/query_fixture.h"
 

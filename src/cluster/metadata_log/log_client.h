@@ -1,0 +1,89 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_options.h"
+#include "cluster/membership/failure_detector.h"
+#include "cluster/metadata_log/raft_driver.h"
+#include "cluster/schema/schema_barrier.h"
+
+namespace widecore::cluster {
+
+// Reads and appends to the metadata log through its leader, from core 0 of any member.
+class LogClient {
+ public:
+  LogClient(const ClusterOptions& options, Transport& transport, RaftDriver& raft,
+            MetadataReplica& replica, FailureDetector& failure_detector, CorePublisher& publisher)
+      : options_(options),
+        transport_(transport),
+        raft_(raft),
+        replica_(replica),
+        failure_detector_(failure_detector),
+        publisher_(publisher) {}
+
+  void start();
+
+  // See ClusterService.
+  Task<Result<>> change_schema(const SchemaChange& change, const SchemaPrecondition& precondition,
+                               StatementOrigin origin);
+  Task<Result<>> change_topology(const TopologyChange& change);
+  Task<Result<>> catch_up_with_log();
+  Task<Result<>> catch_up_with_voters();
+  Task<Result<>> catch_up_with_any_node(std::vector<NodeId> nodes);
+
+  // The voters, with the probable leader first and those that are down last.
+  std::vector<rpc::Endpoint> list_voters() const;
+
+ private:
+  // Runs just before a change is evaluated and proposed. Its error ends the attempt.
+  using ProposalCheck = std::function<Task<Result<>>()>;
+
+  // Tries the voters in turn until one, the leader, answers `request`, and applies its answer.
+  template <typename Request>
+  Task<Result<>> call_leader(Request request, MonotonicTime deadline);
+  // Returns the first answer of a voter. Those that are up but unreachable are tried again through
+  // one that has refused.
+  template <typename Request>
+  Task<std::optional<LogUpdate>> call_voters(Request request, MonotonicTime deadline);
+  template <typename Request>
+  void register_relay_handler();
+  Task<> run_registration_loop();
+  // Starts the type history on all nodes, if the stored schema is from 0.1.0 and has none.
+  Task<Result<>> start_type_history();
+  Task<> run_feature_level_loop();
+  // Raises Schema::feature_level to that of this version, if all nodes support it.
+  Task<> try_raise_feature_level();
+  Task<Result<>> apply_committed_entries(MonotonicTime deadline);
+  // Whether a barrier has shown that the entry `epoch` was not committed yet at `time`.
+  bool is_committed_after(Epoch epoch, MonotonicTime time) const;
+  Task<Result<ChangeOutcome>> decide_schema_change(const SchemaChange& change,
+                                                   const SchemaPrecondition& precondition,
+                                                   StatementOrigin origin, MonotonicTime deadline);
+  template <typename Change>
+  Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline,
+                                            ProposalCheck check = {},
+                                            std::optional<int64_t> client_timestamp = {});
+  // Like decide_change(), but an `Operation` extends a running transition, or waits for its
+  // cleanup.
+  template <typename Operation, typename Change>
+  Task<Result<ChangeOutcome>> decide_or_extend(const Change& change, MonotonicTime deadline,
+                                               ProposalCheck check = {},
+                                               std::optional<int64_t> client_timestamp = {});
+
+  const ClusterOptions& options_;
+  Transport& transport_;
+  RaftDriver& raft_;
+  MetadataReplica& replica_;
+  FailureDetector& failure_detector_;
+  CorePublisher& publisher_;
+  SchemaBarrier schema_barrier_{transport_, replica_, failure_detector_};
+  std::optional<rpc::Endpoint> last_leader_;
+  // By the local epoch at its end, the start of the latest barrier.
+  std::map<Epoch, MonotonicTime> barrier_start_times_;
+  // With one change at a time from each node, an outcome is rarely evicted before it is read.
+  Semaphore change_mutex_{1};
+};
+
+}  // namespace widecore::cluster

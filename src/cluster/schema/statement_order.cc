@@ -1,0 +1,181 @@
+#include "cluster/schema/statement_order.h"
+
+#include <algorithm>
+
+#include "runtime/unix_time.h"
+
+namespace widecore::cluster {
+namespace {
+
+// TCP ends a connection long before it has delayed a statement this long. So timestamps that differ
+// by more are from different clocks, and a wrong clock blocks no other client indefinitely.
+constexpr uint64_t kMaxDelayMicroseconds = to_microseconds(1h);
+// A timestamp that differs from its arrival time by no more may be from a correct clock.
+constexpr int64_t kClockToleranceMicroseconds = to_microseconds(1s);
+// A TRUNCATE or a new table repeats no DROP of its container, and may just be concurrent with one.
+constexpr uint64_t kMinIndirectDelayMicroseconds = to_microseconds(2s);
+
+// Whether `later - earlier` is between `min_delay` and kMaxDelayMicroseconds.
+bool is_plausible_delay(int64_t earlier, int64_t later, uint64_t min_delay = 0) {
+  const uint64_t delay = static_cast<uint64_t>(later) - static_cast<uint64_t>(earlier);
+  return later >= earlier && delay >= min_delay && delay <= kMaxDelayMicroseconds;
+}
+
+// Keeps the greatest timestamp of each period, for the periods that were last added to.
+void add_timestamp(std::vector<int64_t>& timestamps, int64_t timestamp) {
+  constexpr int64_t kPeriodMicroseconds = to_microseconds(10min);
+  constexpr size_t kMaxPeriodCount = 16;
+  const auto same_period = std::ranges::find_if(timestamps, [&](int64_t other) {
+    return other / kPeriodMicroseconds == timestamp / kPeriodMicroseconds;
+  });
+  if (same_period != timestamps.end()) {
+    timestamp = std::max(timestamp, *same_period);
+    timestamps.erase(same_period);
+  }
+  timestamps.push_back(timestamp);
+  if (timestamps.size() > kMaxPeriodCount) timestamps.erase(timestamps.begin());
+}
+
+}  // namespace
+
+void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& change,
+                                  Creation creation) {
+  const std::optional<QualifiedName> target = find_change_target(change);
+  if (!target) return;
+  creation.earlier_timestamps = collect_timestamps(*target);
+  record_statement(change, creation.client_timestamp);
+  if (std::holds_alternative<DropKeyspace>(change)) {
+    keyspaces_.erase(target->keyspace);
+    return;
+  }
+  KeyspaceEntry& keyspace = keyspaces_[target->keyspace];
+  if (std::holds_alternative<CreateKeyspace>(change)) {
+    keyspace = {creation};
+  } else if (std::holds_alternative<CreateTable>(change)) {
+    keyspace.tables[target->name] = {creation, creation};
+  } else if (std::holds_alternative<DropTable>(change)) {
+    keyspace.tables.erase(target->name);
+  } else if (std::holds_alternative<TruncateTable>(change)) {
+    Creation& contents = keyspace.tables[target->name].contents;
+    // Release 0.3.0 has recorded the previous truncation only here.
+    if (contents.client_timestamp)
+      add_timestamp(creation.earlier_timestamps, *contents.client_timestamp);
+    contents = std::move(creation);
+  } else if (const auto* alteration = std::get_if<AlterTable>(&change)) {
+    NameMap<Creation>& columns = keyspace.tables[target->name].added_columns;
+    for (const std::string& name : alteration->dropped_columns) columns.erase(name);
+    const auto old_table = old_schema.find_table(target->keyspace, target->name);
+    for (const ColumnDefinition& column : alteration->added_columns) {
+      if (old_table->find_column(column.name) == nullptr) columns[column.name] = creation;
+    }
+  }
+}
+
+void CreationIndex::record_statement(const SchemaChange& change,
+                                     std::optional<int64_t> client_timestamp) {
+  if (!client_timestamp) return;
+  Target target{find_change_target(change).value()};
+  const auto previous = std::ranges::find_if(recent_targets_, [&](const Target& other) {
+    return other.name.keyspace == target.name.keyspace && other.name.name == target.name.name;
+  });
+  if (previous != recent_targets_.end()) {
+    target = std::move(*previous);
+    recent_targets_.erase(previous);
+  }
+  add_timestamp(target.timestamps, *client_timestamp);
+  recent_targets_.push_back(std::move(target));
+  if (recent_targets_.size() <= kMaxTargetCount) return;
+  for (const int64_t timestamp : recent_targets_.front().timestamps) {
+    add_timestamp(evicted_timestamps_, timestamp);
+  }
+  recent_targets_.erase(recent_targets_.begin());
+}
+
+std::vector<int64_t> CreationIndex::collect_timestamps(const QualifiedName& target) const {
+  std::vector<int64_t> timestamps = evicted_timestamps_;
+  for (const auto& [name, target_timestamps] : recent_targets_) {
+    if (name.keyspace != target.keyspace) continue;
+    if (!name.name.empty() && !target.name.empty() && name.name != target.name) continue;
+    for (const int64_t timestamp : target_timestamps) add_timestamp(timestamps, timestamp);
+  }
+  return timestamps;
+}
+
+bool CreationIndex::is_superseded(const SchemaChange& change, const StatementOrigin& origin,
+                                  std::span<const Creation> recent_changes) const {
+  if (!discards_data(change)) return false;
+  const int64_t client_timestamp = origin.client_timestamp.value();
+  const int64_t now = get_wall_microseconds();
+  const int64_t arrival = now - to_microseconds(get_monotonic_time() - origin.arrival_time);
+  const bool is_current = client_timestamp >= arrival - kClockToleranceMicroseconds &&
+                          client_timestamp <= arrival + kClockToleranceMicroseconds;
+  // A timestamp that is far from the time, and that the CREATE had too, is a constant. It gives no
+  // order, like an absent one.
+  if (!is_plausible_delay(std::min(client_timestamp, arrival),
+                          std::max(client_timestamp, arrival)) &&
+      is_created_at(change, client_timestamp)) {
+    return false;
+  }
+  const auto is_later = [&](const Creation& creation, uint64_t min_delay = 0) {
+    const auto is_later_timestamp = [&](std::optional<int64_t> recorded) {
+      if (!recorded || !is_plausible_delay(client_timestamp, *recorded, min_delay)) return false;
+      // A current timestamp may be a delayed one of the fast clock that gave a future one, but only
+      // on a connection that is as old as their difference.
+      return !is_current || *recorded <= now ||
+             *recorded - client_timestamp - kClockToleranceMicroseconds <=
+                 to_microseconds(origin.max_delay);
+    };
+    return is_later_timestamp(creation.client_timestamp) ||
+           std::ranges::any_of(creation.earlier_timestamps, is_later_timestamp) ||
+           std::ranges::any_of(recent_changes, [&](const Creation& other) {
+             return other.epoch <= creation.epoch && is_later_timestamp(other.client_timestamp);
+           });
+  };
+  const auto has_later_contents = [&](const TableEntry& table) {
+    return is_later(table.contents, kMinIndirectDelayMicroseconds);
+  };
+  const QualifiedName target = find_change_target(change).value();
+  const auto keyspace = keyspaces_.find(target.keyspace);
+  if (keyspace == keyspaces_.end()) return false;
+  if (is_later(keyspace->second.keyspace)) return true;
+  if (std::holds_alternative<DropKeyspace>(change)) {
+    return std::ranges::any_of(std::views::values(keyspace->second.tables), has_later_contents);
+  }
+  const TableEntry* table = find_table(target);
+  if (table == nullptr) return false;
+  if (std::holds_alternative<TruncateTable>(change)) return is_later(table->contents);
+  if (is_later(table->table) || has_later_contents(*table)) return true;
+  const auto* alteration = std::get_if<AlterTable>(&change);
+  return alteration != nullptr &&
+         std::ranges::any_of(alteration->dropped_columns, [&](const std::string& name) {
+           const auto column = table->added_columns.find(name);
+           return column != table->added_columns.end() && is_later(column->second);
+         });
+}
+
+bool CreationIndex::is_created_at(const SchemaChange& change, int64_t client_timestamp) const {
+  const QualifiedName target = find_change_target(change).value();
+  const auto keyspace = keyspaces_.find(target.keyspace);
+  if (keyspace == keyspaces_.end()) return false;
+  if (keyspace->second.keyspace.client_timestamp == client_timestamp) return true;
+  const TableEntry* table = find_table(target);
+  if (table == nullptr) return false;
+  return table->table.client_timestamp == client_timestamp ||
+         std::ranges::any_of(std::views::values(table->added_columns), [&](const Creation& column) {
+           return column.client_timestamp == client_timestamp;
+         });
+}
+
+uint64_t CreationIndex::get_contents_epoch(const QualifiedName& table) const {
+  const TableEntry* entry = find_table(table);
+  return entry == nullptr ? 0 : entry->contents.epoch;
+}
+
+const CreationIndex::TableEntry* CreationIndex::find_table(const QualifiedName& name) const {
+  const auto keyspace = keyspaces_.find(name.keyspace);
+  if (keyspace == keyspaces_.end()) return nullptr;
+  const auto table = keyspace->second.tables.find(name.name);
+  return table == keyspace->second.tables.end() ? nullptr : &table->second;
+}
+
+}  // namespace widecore::cluster

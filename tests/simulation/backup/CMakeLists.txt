@@ -1,0 +1,1 @@
+add_widecore_test(backup widecore_simulation_fixtures)

@@ -1,0 +1,1 @@
+add_widecore_test(clock widecore_simulation_fixtures)

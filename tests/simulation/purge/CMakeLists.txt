@@ -1,0 +1,1 @@
+add_widecore_test(purge widecore_simulation_fixtures)

@@ -1,0 +1,1 @@
+add_widecore_test(recovery widecore_simulation_fixtures)

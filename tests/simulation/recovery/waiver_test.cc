@@ -1,0 +1,200 @@
+// Restarts without a position file beside a replica that is suspended, or was when the node
+// stopped.
+
+#include "simulation/fixtures/safety_fixture.h"
+
+namespace widecore::replication {
+namespace {
+
+using testing::HasSubstr;
+
+// The three nodes in "west" are the replicas. Those in "east" keep the metadata quorum.
+class WaiverTest : public SafetyFixture {
+ protected:
+  static constexpr size_t kThird = 4;
+  static constexpr size_t kRebooted = 5;
+  static constexpr size_t kAbsent = 6;
+
+  void SetUp() override {
+    start_datacenters(4, 3, make_settings(0, 3));
+    write_all_keys(1, kThird);
+    simulation_.run_for(5s);
+  }
+
+  void stop_until_suspended(size_t index) {
+    const NodeId id = get_node_id(index);
+    machines_[index]->cut_power();
+    ASSERT_TRUE(simulation_.run_until([&] { return !get_topology().is_active(id); }, 1min));
+    // The leader also replaces the node as a voter.
+    simulation_.run_for(1min);
+  }
+  SimulatedDisk::Snapshot copy_disk() { return machines_[kRebooted]->get_disk().take_snapshot(); }
+  void reboot_from_copy(const SimulatedDisk::Snapshot& snapshot) {
+    machines_[kRebooted]->cut_power();
+    machines_[kRebooted]->get_disk().restore_snapshot(snapshot);
+    start_node(kRebooted);
+  }
+  // Afterwards only kAbsent has version 2 of key 0, and it is down.
+  void write_and_roll_back(const SimulatedDisk::Snapshot& snapshot) {
+    simulation_.isolate_machine(*machines_[kThird]);
+    ASSERT_OK(write_partition(kAbsent, 0, make_partition(0, 2)));
+    simulation_.reset_connections(*machines_[kAbsent], *machines_[kThird]);
+    machines_[kAbsent]->cut_power();
+    reboot_from_copy(snapshot);
+    simulation_.heal_network();
+  }
+  void expect_wait_for_absent_node() {
+    simulation_.run_for(2min);
+    EXPECT_THAT(first_cores_[kRebooted]->recovery->get_status().wait_reason,
+                HasSubstr("10.0.0.7:7000 is down"));
+    EXPECT_FALSE(read_partition(kThird, 0, ConsistencyLevel::quorum));
+    start_node(kAbsent);
+    ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRebooted));
+    EXPECT_TRUE(read_from_store(kRebooted, "0") == make_partition(0, 2));
+  }
+  void expect_service(int version) {
+    ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRebooted));
+    ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kThird));
+    simulation_.run_for(5s);
+    EXPECT_EQ(count_failed_reads(kRebooted, ConsistencyLevel::quorum, version), 0);
+  }
+};
+
+TEST_F(WaiverTest, NodeRebootsRepeatedlyBesideASuspendedReplica) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  for (const int version : {2, 3}) {
+    write_all_keys(version, kThird);
+    reboot_from_copy(copy_disk());
+    expect_service(version);
+  }
+}
+
+TEST_F(WaiverTest, AllNodesRebootBesideASuspendedReplica) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  for (size_t index = 0; index < kAbsent; ++index) machines_[index]->cut_power();
+  for (size_t index = 0; index < kAbsent; ++index) start_node(index);
+  expect_service(1);
+}
+
+TEST_F(WaiverTest, WriteAfterTheWaiverSurvivesARollback) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  const auto snapshot = copy_disk();
+  ASSERT_OK(write_partition(kThird, 0, make_partition(0, 2)));
+  reboot_from_copy(snapshot);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRebooted));
+  EXPECT_TRUE(read_from_store(kRebooted, "0") == make_partition(0, 2));
+}
+
+TEST_F(WaiverTest, WaiverEndsWithItsSuspension) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  const auto snapshot = copy_disk();
+  start_node(kAbsent);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kAbsent));
+  simulation_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(write_and_roll_back(snapshot));
+  expect_wait_for_absent_node();
+}
+
+TEST_F(WaiverTest, UnverifiedDiskSavesNoWaiver) {
+  ASSERT_NO_FATAL_FAILURE(write_and_roll_back(copy_disk()));
+  simulation_.run_for(1min);
+  ASSERT_FALSE(get_topology().suspensions.empty());
+  reboot_from_copy(copy_disk());
+  expect_wait_for_absent_node();
+}
+
+// The third node could still complete a write with the other two.
+TEST_F(WaiverTest, NoWaiverIsSavedUntilEachActiveReplicaHasSavedTheSuspension) {
+  machines_[kThird]->get_disk().get_options().write_error_probability = 1;
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  const auto& waivers = first_cores_[kRebooted]->recovery->get_context().state.waivers;
+  EXPECT_TRUE(waivers.empty());
+  machines_[kThird]->get_disk().get_options().write_error_probability = 0;
+  EXPECT_TRUE(simulation_.run_until([&] { return !waivers.empty(); }, 1min));
+}
+
+TEST_F(WaiverTest, SuspendedNodeReturnsBesideAReplicaThatHasDeliveredItsWrites) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kRebooted));
+  write_all_keys(2, kAbsent);
+  machines_[kAbsent]->cut_power();
+  start_node(kRebooted);
+  expect_service(2);
+}
+
+TEST_F(WaiverTest, DeliveryEndsWithItsSuspension) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kRebooted));
+  start_node(kRebooted);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRebooted));
+  simulation_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(write_and_roll_back(copy_disk()));
+  expect_wait_for_absent_node();
+}
+
+// Neither the disk from before the suspension nor the suspended node knows of it.
+TEST_F(WaiverTest, StartOnAnOlderDiskAcknowledgesNoWriteThatTheWaiverHides) {
+  const auto older_disk = copy_disk();
+  const NodeId absent_id = get_node_id(kAbsent);
+  simulation_.isolate_machine(*machines_[kAbsent]);
+  simulation_.run_for(2min);
+  ASSERT_FALSE(get_topology().is_active(absent_id));
+  const auto disk_with_waiver = copy_disk();
+  machines_[kRebooted]->cut_power();
+  simulation_.heal_network();
+  for (size_t index = 0; index < kRebooted; ++index) {
+    simulation_.partition_machines(*machines_[index], *machines_[kAbsent]);
+    simulation_.partition_machines(*machines_[index], *machines_[kRebooted]);
+  }
+  reboot_from_copy(older_disk);
+  simulation_.run_for(20s);
+  const bool is_acknowledged = write_partition(kAbsent, 0, make_partition(0, 2)).has_value();
+  machines_[kAbsent]->cut_power();
+  reboot_from_copy(disk_with_waiver);
+  simulation_.heal_network();
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRebooted));
+  EXPECT_FALSE(is_acknowledged);
+}
+
+TEST_F(WaiverTest, EmptyDiskIsRebuiltBesideASuspendedReplica) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  write_all_keys(2, kRebooted);
+  machines_[kRebooted]->cut_power();
+  machines_[kRebooted]->get_disk().wipe_contents();
+  start_node(kRebooted);
+  expect_service(2);
+  expect_stored_keys(kRebooted, 2);
+}
+
+TEST_F(WaiverTest, CorruptBlockIsRebuiltBesideASuspendedReplica) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  compact_node(kRebooted);
+  corrupt_first_blocks(kRebooted);
+  scrub_node(kRebooted);
+  simulation_.run_for(1s);
+  expect_service(1);
+  EXPECT_GT(read_metric(kRebooted, "widecore_recovery_rebuilt_spans_total"), 0);
+  expect_stored_keys(kRebooted, 1);
+}
+
+TEST_F(WaiverTest, EmptyDiskWaitsForASuspendedReplicaThatMayHaveTheOnlyCopy) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  start_node(kAbsent);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kAbsent));
+  simulation_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(write_and_roll_back(copy_disk()));
+  machines_[kRebooted]->cut_power();
+  machines_[kRebooted]->get_disk().wipe_contents();
+  start_node(kRebooted);
+  expect_wait_for_absent_node();
+}
+
+TEST_F(WaiverTest, WaitingNodeCoordinatesQuorumWrites) {
+  machines_[kAbsent]->cut_power();
+  reboot_from_copy(copy_disk());
+  simulation_.run_for(1min);
+  ASSERT_FALSE(has_recovered(kRebooted));
+  EXPECT_OK(write_partition(kRebooted, 0, make_partition(0, 2)));
+  EXPECT_FALSE(read_partition(kRebooted, 0, ConsistencyLevel::quorum));
+}
+
+}  // namespace
+}  // namespace widecore::replication

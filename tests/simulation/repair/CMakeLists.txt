@@ -1,0 +1,1 @@
+add_widecore_test(repair widecore_simulation_fixtures)

@@ -1,0 +1,1 @@
+add_widecore_test(topology widecore_simulation_fixtures)

@@ -1,0 +1,41 @@
+#include <gtest/gtest-spi.h>
+
+#include "simulation/fixtures/safety_fixture.h"
+
+// Known issues: a topology change needs round trips for each range, table and peer.
+namespace widecore::replication {
+namespace {
+
+class SlowNetworkTest : public SafetyFixture {
+ protected:
+  void SetUp() override {
+    start_cluster(std::vector<uint32_t>(4, 1));
+    for (int index = 0; index < 100; ++index) {
+      ASSERT_OK(change_schema(CreateTable{
+          {"ks", fmt::format("empty{}", index)}, {{"key", CqlType(TypeKind::blob)}}, {"key"}}));
+    }
+    write_all_keys(1);
+  }
+
+  void expect_slow_reduction_of_factor(const NetworkOptions& network) {
+    simulation_.set_network_options(network);
+    ASSERT_OK(alter_replication({.replication_factor = 2}));
+    const bool has_ended =
+        simulation_.run_until([this] { return !get_topology().transition; }, 30s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
+    simulation_.set_network_options({});
+    wait_for_transition();
+    EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::all, 1), 0);
+  }
+};
+
+TEST_F(SlowNetworkTest, KnownIssueDelayedMessagesProlongATopologyChange) {
+  expect_slow_reduction_of_factor({.spike_probability = 0.2, .max_spike = 50ms});
+}
+
+TEST_F(SlowNetworkTest, KnownIssueSlowLinksProlongATopologyChange) {
+  expect_slow_reduction_of_factor({.min_latency = 40ms, .max_latency = 50ms});
+}
+
+}  // namespace
+}  // namespace widecore::replication

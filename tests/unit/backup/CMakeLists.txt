@@ -1,1 +1,0 @@
-add_widecore_test(backup widecore_simulation_framework)

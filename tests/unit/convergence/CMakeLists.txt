@@ -1,0 +1,1 @@
+add_widecore_test(convergence widecore_convergence)

@@ -1,1 +1,0 @@
-add_widecore_test(purge widecore_simulation_framework)

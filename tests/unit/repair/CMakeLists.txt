@@ -1,1 +1,0 @@
-add_widecore_test(repair widecore_server widecore_test_support)
