@@ -48,6 +48,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [One state of a partition for a whole page](design/read-views.md)
 - [Repair must not split a batch](design/repair-isolation.md)
 - [Repair protocol](design/repair.md)
+- [Delayed and repeated requests](design/repeated-requests.md)
 - [Which replica reads: relative scores](design/replica-score.md)
 - [Completeness of a restore, and incremental snapshots](design/restore.md)
 - [Runtime: scheduler, polling and memory](design/runtime.md)
@@ -62,7 +63,9 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Layout of the memtables and the row cache](design/storage-memory-layout.md)
 - [Streaming](design/streaming.md)
 - [Strict verification of a restarted disk](design/strict-disk-verification.md)
+- [Restarted voters, moves and suspensions](design/strict-voter-recovery.md)
 - [Metrics by table](design/table-metrics.md)
+- [The timestamp floor](design/timestamp-floor.md)
 - [Token allocation](design/token-allocation.md)
 - [Moving ranges between nodes](design/topology-changes.md)
 - [Tracked reads](design/tracked-reads.md)

@@ -16,7 +16,7 @@ enum class DiskEvidence : uint8_t {
 };
 
 // Decides, without I/O, when a restarted Raft server may take part although its disk may have been
-// rolled back. docs/cluster.md, "Restarted voters", explains the rule.
+// rolled back. docs/internals/cluster.md, "Restarted voters", explains the rule.
 class VoterRecovery {
  public:
   // A recovery only moves to later phases, and may skip any.
