@@ -258,8 +258,9 @@ def test_import_omits_the_rows_of_a_former_replica(migration: Migration) -> None
 
 
 def test_import_follows_the_schema_changes_of_the_source(migration: Migration) -> None:
+    migration.source.execute("CREATE TYPE point (x int)")
+    migration.target.execute("CREATE TYPE point (y int)")  # It renames no field that is in use.
     migration.execute_in_both(
-        "CREATE TYPE point (x int)",
         "CREATE TABLE events (p int, c int, s int STATIC, a int, m map<int, int>, d frozen<point>,"
         " f frozen<point>, u point, PRIMARY KEY (p, c)) WITH compression = {'enabled': false}",
     )
@@ -268,11 +269,8 @@ def test_import_follows_the_schema_changes_of_the_source(migration: Migration) -
         " VALUES (1, 2, 3, 4, {5: 6}, {x: 7}, {x: 8}, {x: 9})"
     )
     snapshots = migration.take_snapshots()
-    migration.execute_in_both(
-        "ALTER TABLE events DROP (s, a, m, d)",
-        "ALTER TYPE point RENAME x TO y",
-        "ALTER TYPE point ADD z int",
-    )
+    migration.source.execute("ALTER TYPE point RENAME x TO y")
+    migration.execute_in_both("ALTER TABLE events DROP (s, a, m, d)", "ALTER TYPE point ADD z int")
     migration.source.execute("ALTER TABLE events ADD a int")
     migration.check_import_is_refused(snapshots, "has no column a int")
     migration.target.execute("ALTER TABLE events ADD a int")
