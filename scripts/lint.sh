@@ -1,6 +1,19 @@
 #!/usr/bin/env bash
 # Checks the formatting of every source file and runs the linters.
+# usage: scripts/lint.sh [COMMIT]
+# With COMMIT, clang-tidy, which takes nearly all the time, checks only the .cc files that differ
+# from it, and those of the headers that differ.
 source "$(dirname "$0")/common.sh"
+
+# usage: list_tidy_sources [COMMIT]
+list_tidy_sources() {
+  if (($# == 0)); then
+    find src tests examples -name '*.cc'
+  else
+    { git diff --name-only "$1" && git ls-files --others --exclude-standard; } |
+      sed 's/\.h$/.cc/' | sort -u | comm -12 - <(list_tidy_sources | sort)
+  fi
+}
 
 install_test_packages
 # A directory of its own lets this run beside a build.
@@ -14,6 +27,6 @@ $PYTHON_ENVIRONMENT/bin/ruff check --quiet
 $PYTHON_ENVIRONMENT/bin/mypy
 $PYTHON_ENVIRONMENT/bin/shellcheck --external-sources --source-path=scripts scripts/*.sh .ci/run \
   tests/install/*.sh packaging/debian/{postinst,prerm}
-find src tests examples -name '*.cc' -print0 |
-  xargs -0 -n 1 -P "$(nproc)" clang-tidy-19 -p build/lint --quiet --extra-arg=-fno-caret-diagnostics
+list_tidy_sources "$@" |
+  xargs --no-run-if-empty -n 1 -P "$(nproc)" clang-tidy-19 -p build/lint --quiet --extra-arg=-fno-caret-diagnostics
 echo "Formatting and linters passed"

@@ -20,8 +20,8 @@ run_process_tests() {
   [[ $1 != integration ]] || unpack_packages build/prometheus bookworm prometheus
   configure_preset dev
   cmake --build build/dev --target widecore bidder_example --parallel "$(nproc)"
-  # Each worker runs one cluster of six cores at a time.
-  local worker_count=$(($(nproc) / 6))
+  # Each worker runs one cluster at a time, which is idle for most of it.
+  local worker_count=$(($(nproc) / 4))
   local pytest=("$PYTHON_ENVIRONMENT/bin/pytest")
   # Fault tests create their own network and mount namespaces.
   [[ $1 != faults || $EUID == 0 ]] || pytest=(unshare --map-root-user "${pytest[@]}")
