@@ -25,9 +25,9 @@ enum class ErrorCode : uint8_t {
   io_error,
   disk_full,
   corruption,
-  connection_failed,  // The outcome of a request that was already sent is unknown.
-  timeout,            // The outcome is unknown.
-  unavailable,        // Nothing was applied.
+  connection_failed,
+  timeout,
+  unavailable,  // A required node is down, or another precondition may hold later.
   overloaded,
   rate_limited,
   not_ready,  // The node or range does not serve yet.
@@ -47,10 +47,57 @@ struct ReplicaCounts {
   uint8_t failed = 0;
 };
 
+// Whether a failed request may have changed data. The values travel between nodes.
+enum class WriteOutcome : uint8_t {
+  // No replica has stored any part of it, and none will.
+  not_applied,
+  // Any part of it may be stored, now or later.
+  unknown,
+  // Like `unknown`, but it had a schema lease, so it precedes every later change of its table.
+  unknown_under_lease,
+};
+
+// Returns the outcome of a request that had two attempts or parts with these outcomes. One lease
+// shows when the whole request started.
+constexpr WriteOutcome merge_outcomes(WriteOutcome first, WriteOutcome second) {
+  return first < second ? second : first;
+}
+
+// What could make a failed request succeed. Only Error::outcome tells whether a request that is not
+// idempotent may be repeated. The values travel between nodes.
+enum class RetryAction : uint8_t {
+  none,
+  // The coordinator lacked replicas before the deadline, and another one may reach them.
+  resend,
+  // The plan is outdated, and this node is fetching the metadata for a new one.
+  replan,
+  // The request is invalid in this node's schema, which may lack a change.
+  refresh_schema,
+};
+
+constexpr WriteOutcome get_default_outcome(ErrorCode code) {
+  return code == ErrorCode::timeout || code == ErrorCode::connection_failed ||
+                 code == ErrorCode::replica_failure
+             ? WriteOutcome::unknown
+             : WriteOutcome::not_applied;
+}
+
+constexpr RetryAction get_default_retry_action(ErrorCode code) {
+  if (code == ErrorCode::stale_metadata) return RetryAction::replan;
+  return code == ErrorCode::unavailable ? RetryAction::resend : RetryAction::none;
+}
+
+// `code` is the cause of the last failure. It says nothing about earlier attempts or other parts of
+// a write: a layer that repeats or splits a write reports those with merge_outcome().
 struct Error {
+  bool may_be_applied() const { return outcome != WriteOutcome::not_applied; }
+  void merge_outcome(WriteOutcome other) { outcome = merge_outcomes(outcome, other); }
+
   ErrorCode code = ErrorCode::internal;
   std::string message;
   ReplicaCounts replicas = {};
+  WriteOutcome outcome = get_default_outcome(code);
+  RetryAction retry_action = get_default_retry_action(code);
 };
 
 template <typename T = void>
