@@ -43,4 +43,16 @@ Almost no repair remains, so the exact check accounts for this gain. The other t
 
 - If a large partition lacks a row on one of only two live replicas, reads of that row wait until the partition is compared or catch-up delivers the row, and may time out. Before, they took one small write.
 - A core copies four partitions at a time. Twelve reads of partitions with 4.5 MiB of missed deletions each took 8.7 s at a round trip of 20 ms, and one took 3.0 s.
-- Beside a node of 0.3.0 the slice is still written, and the reads of up to 4 MiB are gone.
+- A node of 0.3.0 refuses a copy, so a read that needs one with it waits for catch-up, and may time out.
+
+## During an upgrade
+
+The first version wrote the slice until feature level 5, and had no reads of up to 4 MiB. That was weaker than 0.3.0, for as long as a dead member kept the level at 4.
+
+| Option | Verdict |
+|---|---|
+| Restore the repair of 0.3.0 | Rejected. It too writes the slice if the merged partition exceeds 256 KiB |
+| Check the protocol version of the replicas before a copy | Not needed. A node without a handler answers `not_ready`, which fails the copy before anything is installed |
+| Always copy, and repeat the read if the copy fails | Chosen. It deletes the write in parts |
+
+The reads of up to 4 MiB had a second effect: a small partition with large outdated versions fitted one result, and so showed one state. Without views, a short read therefore doubles its byte limit, up to 4 MiB. `UpgradeReadRepairTest` covers both.

@@ -16,8 +16,6 @@ namespace {
 constexpr Duration kSpareReplicaTimeout = 100ms;
 // Enough to omit any two of six replicas.
 constexpr int kMaxAlternativeReadCount = 21;
-// Fits the smallest commit log segment.
-constexpr size_t kRepairPartBytes = 16_KiB;
 // A result can exceed its byte limit, by static cells, without has_more.
 constexpr size_t kMaxWholeVersionBytes = 2 * size_t{kMaxAtomicRepairBytes};
 // A copy compares the whole partition, so a write that is merely late gets this long to arrive.
@@ -132,14 +130,15 @@ bool MismatchResolver::is_enabled(Feature feature) const {
   return is_feature_enabled(repairer_.cluster_.get_metadata()->get_schema(), feature);
 }
 
-// A short result would make the caller open a view. So each repetition starts at the beginning of
-// the slice.
+// After a short result, the caller would open a view, or combine two states of the partition if
+// views are not enabled. So each repetition starts at the beginning of the slice.
 Task<Result<MismatchResolver::Attempt>> MismatchResolver::complete_short_read(
     ReplicaResults results) {
   ReadCommand command = command_;
   std::optional<Attempt> longest;
+  Semaphore::Permit memory;
   while (true) {
-    Attempt attempt{std::exchange(results, {})};
+    Attempt attempt{.results = std::exchange(results, {}), .memory = std::exchange(memory, {})};
     const std::vector<const ReadResult*> versions = list_versions(attempt.results);
     co_await yield_if_needed();
     attempt.reconciled = reconcile_results(command_, command.slice, versions);
@@ -147,9 +146,21 @@ Task<Result<MismatchResolver::Attempt>> MismatchResolver::complete_short_read(
     attempt.is_whole_partition = options_.view == nullptr && !attempt.reconciled.has_more &&
                                  has_whole_partition(command_.slice, versions);
     if (!is_short_read(command_, attempt.reconciled)) co_return attempt;
-    const bool is_widened = widen_slice(command.slice, versions);
-    // Without grouping, the byte limit may end a read of a large partition earlier than before.
-    if (!longest || attempt.reconciled.live_row_count >= longest->reconciled.live_row_count) {
+    bool is_widened = widen_slice(command.slice, versions);
+    if (!is_widened && !is_enabled(Feature::partition_views) &&
+        command.byte_limit < ReadRepairQueue::kMaxWidenedReadBytes) {
+      command.byte_limit = std::min(2 * command.byte_limit, ReadRepairQueue::kMaxWidenedReadBytes);
+      is_widened = true;
+    }
+    if (is_widened && command.byte_limit != command_.byte_limit) {
+      // A read that waited while it held memory could deadlock with another.
+      attempt = {};
+      longest.reset();
+      CO_ASSIGN_OR_RETURN(memory, co_await repairer_.queue_.acquire_read_bytes(command.byte_limit,
+                                                                               options_.deadline));
+    } else if (!longest ||
+               attempt.reconciled.live_row_count >= longest->reconciled.live_row_count) {
+      // Without grouping, the byte limit may end a read of a large partition earlier than before.
       longest = std::move(attempt);
     }
     if (!is_widened) co_return std::move(*longest);
@@ -216,6 +227,7 @@ Task<std::optional<ReadResult>> MismatchResolver::read_agreeing_replicas(
 // Replicas whose disks are full refuse a repair, but still serve reads.
 Task<Result<>> MismatchResolver::handle_refused_repair(Attempt& attempt, Error refusal) {
   if (options_.view == nullptr) {
+    attempt = {};  // The following reads may need its memory.
     int read_count = kMaxAlternativeReadCount;
     std::optional<ReadResult> result = co_await read_agreeing_replicas(0, read_count);
     if (!result) co_return std::unexpected(std::move(refusal));
@@ -343,26 +355,24 @@ Task<Result<MismatchResolver::RepairPointer>> MismatchResolver::start_repair(
   const Result<Semaphore::Permit> slot = co_await queue.acquire_repair_slot(options_.deadline);
   if (!slot) co_return repairer_.metrics_.report_failure(slot.error());
   repairer_.budget_.record_start(get_cached_time());
-  if (!attempt.is_whole_partition) {
-    CO_ASSIGN_OR_RETURN(const bool is_repaired,
-                        co_await repair_whole_partition(attempt.reconciled));
-    if (is_repaired) co_return nullptr;
-    // Release 0.3.0 cannot install a copy, so it gets the slice.
-    if (is_enabled(Feature::staged_repair) || options_.view != nullptr) {
-      std::vector<NodeId> nodes;
-      for (size_t index = 0; index < attempt.results.size(); ++index) {
-        if (attempt.results[index]) nodes.push_back(plan_.replicas[index].node);
-      }
-      RepairPointer repair = lease->get_repair();
-      repair->is_copy = true;
-      spawn(copy_partition(queue, repairer_.deliveries_.get_repair_hooks(), repairer_.metrics_,
-                           std::move(lease), OwnedPartitionKey::copy_from(command_.key),
-                           std::move(nodes)));
-      co_return repair;
-    }
+  if (attempt.is_whole_partition) {
+    CO_RETURN_IF_ERROR(co_await repair_replicas(requirement));
+    co_return nullptr;
   }
-  CO_RETURN_IF_ERROR(co_await repair_replicas(requirement));
-  co_return nullptr;
+  CO_ASSIGN_OR_RETURN(const bool is_repaired, co_await repair_whole_partition(attempt.reconciled));
+  if (is_repaired) co_return nullptr;
+  // A node of release 0.3.0 refuses the copy. The read is then repeated until catch-up has
+  // delivered the rows, other replicas have them, or its deadline has passed.
+  std::vector<NodeId> nodes;
+  for (size_t index = 0; index < attempt.results.size(); ++index) {
+    if (attempt.results[index]) nodes.push_back(plan_.replicas[index].node);
+  }
+  RepairPointer repair = lease->get_repair();
+  repair->is_copy = true;
+  spawn(copy_partition(queue, repairer_.deliveries_.get_repair_hooks(), repairer_.metrics_,
+                       std::move(lease), OwnedPartitionKey::copy_from(command_.key),
+                       std::move(nodes)));
+  co_return repair;
 }
 
 Task<Result<bool>> MismatchResolver::wait_for_repair(ReadRepairQueue::Repair& repair,
@@ -457,40 +467,25 @@ Task<Result<>> MismatchResolver::repair_replicas(const Requirement& requirement)
   }
   repairer_.budget_.record_bytes(required.size(), get_cached_time());
   repairer_.metrics_.read_repair_bytes.increment(required.size());
-  // Only a slice for release 0.3.0 can be larger than the merge of whole versions.
-  const bool needs_parts = required.size() > results.size() * kMaxWholeVersionBytes;
-  const std::vector<ByteBuffer> parts =
-      needs_parts ? split_partition(required, kRepairPartBytes) : std::vector<ByteBuffer>();
-  const std::vector<Bytes> mutations =
-      needs_parts ? std::vector<Bytes>(parts.begin(), parts.end()) : std::vector{required};
-  Result<> written = co_await write_repair(repair_plan, mutations);
+  Result<> written = co_await write_repair(repair_plan, required);
   if (!written) co_return repairer_.metrics_.report_failure(std::move(written.error()));
   co_return {};
 }
 
-Task<Result<>> MismatchResolver::write_repair(const ReplicaPlan& plan,
-                                              std::span<const Bytes> parts) {
+Task<Result<>> MismatchResolver::write_repair(const ReplicaPlan& plan, Bytes partition) {
   const MutationStamp stamp{MutationSource::read_repair, false, command_.now, start_.purge_epoch};
-  size_t total_bytes = 0;
-  for (const Bytes part : parts) total_bytes += part.size();
   CO_ASSIGN_OR_RETURN(
       const Semaphore::Permit repair_bytes,
-      co_await repairer_.queue_.acquire_write_bytes(total_bytes, options_.deadline));
+      co_await repairer_.queue_.acquire_write_bytes(partition.size(), options_.deadline));
   const Semaphore::Permit permit =
-      co_await repairer_.write_rounds_.acquire_memory(total_bytes, options_.deadline);
+      co_await repairer_.write_rounds_.acquire_memory(partition.size(), options_.deadline);
   if (!permit) co_return std::unexpected(repairer_.write_rounds_.describe_memory_timeout());
-  std::vector<WriteRound::Handle> rounds;
-  rounds.reserve(parts.size());
-  for (const Bytes part : parts) {
-    rounds.push_back(
-        repairer_.write_rounds_.start_round(plan, {command_.key, part}, stamp, options_.deadline));
-  }
-  for (const WriteRound::Handle& round : rounds) {
-    const MonotonicTime start_time = get_cached_time();
-    co_await round->wait_for_outcome();
-    round->record_wait(options_.trace, start_time);
-    if (!round->has_succeeded()) co_return std::unexpected(round->describe_failure());
-  }
+  const WriteRound::Handle round = repairer_.write_rounds_.start_round(
+      plan, {command_.key, partition}, stamp, options_.deadline);
+  const MonotonicTime start_time = get_cached_time();
+  co_await round->wait_for_outcome();
+  round->record_wait(options_.trace, start_time);
+  if (!round->has_succeeded()) co_return std::unexpected(round->describe_failure());
   co_return {};
 }
 

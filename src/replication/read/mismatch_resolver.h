@@ -29,6 +29,7 @@ class MismatchResolver {
     ReplicaResults results;
     ReadResult reconciled;
     bool is_whole_partition = false;  // `reconciled` can be written as it is.
+    Semaphore::Permit memory;  // Held if `results` have a greater byte limit than the command.
   };
   // What the consistency level's number of replicas must store before a result is returned.
   struct Requirement {
@@ -42,7 +43,7 @@ class MismatchResolver {
 
   bool is_enabled(Feature feature) const;
   // Reconciles `results`, and reads again with wider limits until the result reaches a limit of the
-  // command, or a replica's result reaches the byte limit.
+  // command, or a replica's result reaches the byte limit. Without views, that limit widens too.
   Task<Result<Attempt>> complete_short_read(ReplicaResults results);
   ReplicaResults copy_results(const PartitionRound& round) const;
   // Reads the read's view if it has one, and otherwise the current state.
@@ -84,7 +85,7 @@ class MismatchResolver {
   // Gives the replicas the merge of those `results` that are whole partitions, and returns it.
   Task<Result<ByteBuffer>> repair_complete_versions(const ReplicaResults& results);
   Task<Result<>> repair_replicas(const Requirement& requirement);
-  Task<Result<>> write_repair(const ReplicaPlan& plan, std::span<const Bytes> parts);
+  Task<Result<>> write_repair(const ReplicaPlan& plan, Bytes partition);
 
   ReadRepairer& repairer_;
   const ReplicaPlan& plan_;

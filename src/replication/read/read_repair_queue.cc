@@ -27,4 +27,13 @@ Task<Result<Semaphore::Permit>> ReadRepairQueue::acquire_write_bytes(size_t size
                        size_bytes);
 }
 
+Task<Result<Semaphore::Permit>> ReadRepairQueue::acquire_read_bytes(size_t size_bytes,
+                                                                    MonotonicTime deadline) {
+  if (Semaphore::Permit permit = co_await read_bytes_.acquire(size_bytes, deadline))
+    co_return permit;
+  co_return make_error(
+      ErrorCode::overloaded,
+      "a read of {} bytes of differing replicas found no memory before its deadline", size_bytes);
+}
+
 }  // namespace widecore::replication

@@ -13,6 +13,9 @@ namespace widecore::replication {
 // See journal/design/bounded-read-repair.md.
 class ReadRepairQueue {
  public:
+  // The greatest byte limit of a read that skips the outdated data of a replica without a view.
+  static constexpr uint32_t kMaxWidenedReadBytes = 4_MiB;
+
   // A repair that is queued or running.
   struct Repair {
     bool is_needed() const { return dependent_read_count != 0; }
@@ -50,10 +53,12 @@ class ReadRepairQueue {
     return entry == repairs_.end() ? nullptr : entry->second;
   }
 
-  // The permit covers the read of a whole partition and its write. Errors of both: overloaded.
+  // The permit covers the read of a whole partition and its write. Errors of all: overloaded.
   Task<Result<Semaphore::Permit>> acquire_repair_slot(MonotonicTime deadline);
   // Keeps repairs from filling the commit log queues, which would refuse the writes of clients.
   Task<Result<Semaphore::Permit>> acquire_write_bytes(size_t size_bytes, MonotonicTime deadline);
+  // Bounds the results of the reads whose byte limit was widened to `size_bytes`.
+  Task<Result<Semaphore::Permit>> acquire_read_bytes(size_t size_bytes, MonotonicTime deadline);
   Semaphore::Awaiter acquire_copy_slot() { return copy_slots_.acquire(); }
 
  private:
@@ -72,6 +77,7 @@ class ReadRepairQueue {
   Semaphore foreground_slots_{kMaxRunningCount};
   Semaphore background_slots_{kMaxRunningCount};
   Semaphore write_bytes_{kMaxWriteBytes};
+  Semaphore read_bytes_{kMaxWidenedReadBytes};
   Semaphore copy_slots_{kMaxCopyCount};
   Counter& delayed_repairs_ =
       register_counter("widecore_coordinator_delayed_read_repairs_total",
