@@ -86,7 +86,7 @@ class MovableCluster(LocalCluster):
     def end_takeover_wait(self, node: Node) -> None:
         """For a launched node that has moved, and cannot tell that it is no copy."""
         wait_until(lambda: "could form a quorum" in node.read_log(), f"node {node.number} waits")
-        assert node.run_admin_command("accept-data-loss")["incomplete_span_count"] == 0
+        node.run_admin_command("confirm-disks")
 
     def expect_refusal(self, node: Node, message: str, *flags: str) -> None:
         assert self.launch_node(node, *flags).wait(timeout=60) == 1
@@ -174,10 +174,8 @@ def test_all_nodes_move_and_two_serve_before_the_third(cluster: MovableCluster) 
     cluster.launch_node(first)
     wait_until(lambda: "waiting for another member" in first.read_log(), "node 1 is alone")
     cluster.launch_node(second)
-    for node in (first, second):
-        cluster.end_takeover_wait(node)
-    for node in (first, second):  # Neither can rule out that the other's disk is an old copy.
-        assert node.run_admin_command("accept-data-loss")["incomplete_span_count"] > 0
+    wait_until(lambda: "could form a quorum" in first.read_log(), "node 1 waits")
+    cluster.end_takeover_wait(second)
     for node in (first, second):
         cluster.wait_until_ready(node)
     session = cluster.open_session()
@@ -308,7 +306,15 @@ def test_certificates_with_host_ids_outlive_addresses_and_disks(cluster: Movable
     for node in cluster.nodes[1:]:
         node.kill_process()
     shutil.rmtree(cluster.nodes[2].data_directory)
-    cluster.start_nodes(cluster.set_address(1, 3), cluster.set_address(2, 4))
+    moved_node, empty_node = cluster.set_address(1, 3), cluster.set_address(2, 4)
+    for node in (moved_node, empty_node):
+        cluster.launch_node(node)
+    # The lost disk was the only other one that could have exposed a rollback of the moved voter.
+    status = ["admin", "--host", moved_node.address, "status"]
+    wait_until(lambda: "confirm-disks" in run_widecore(*status, check=False).stdout, "node 2 waits")
+    moved_node.run_admin_command("confirm-disks")
+    for node in (moved_node, empty_node):
+        cluster.wait_until_ready(node)
     assert [cluster.get_host_ids()[node.address] for node in cluster.nodes] == host_ids
     wait_until_driver_follows(cluster, session)
     assert find_wrong_keys(session, range(-200, 0)) == []
