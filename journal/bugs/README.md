@@ -304,6 +304,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A TLS key that every user could read was accepted](security/public-tls-key.md)
 - [A new cluster secret needed an outage](security/secret-change-needs-outage.md)
 - [A session outlived its password](security/session-outlives-password.md)
+- [A TLS reconnection storm stopped all logins](security/tls-reconnection-storm.md)
 - [Idle connections failed writes and silenced the probes](security/unauthenticated-connections.md)
 - [Clients without credentials exceeded the memory budget](security/unread-handshake-output.md)
 

@@ -58,10 +58,19 @@ Result<CompressionOption> parse_compression_option(const NameMap<std::string>& e
 }
 
 Compression get_compression(const TableOptions& options) {
+  const NameMap<std::string>* entries = find_compression_entries(options);
+  return entries ? parse_compression_option(*entries)->compression : Compression::automatic;
+}
+
+NameMap<std::string> get_default_compression_entries() { return {{"enabled", "true"}}; }
+
+const NameMap<std::string>* find_compression_entries(const TableOptions& options) {
   const auto stored = options.ignored_options.find(kCompressionOption);
-  if (stored == options.ignored_options.end()) return Compression::automatic;
-  const auto option = parse_compression_option(std::get<NameMap<std::string>>(stored->second));
-  return option ? option->compression : Compression::automatic;
+  if (stored == options.ignored_options.end()) return nullptr;
+  const auto& entries = std::get<NameMap<std::string>>(stored->second);
+  return parse_compression_option(entries) && entries != get_default_compression_entries()
+             ? &entries
+             : nullptr;
 }
 
 }  // namespace widecore

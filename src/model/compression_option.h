@@ -24,4 +24,9 @@ Result<CompressionOption> parse_compression_option(const NameMap<std::string>& e
 // Earlier versions stored any entries, so an invalid option counts as absent.
 Compression get_compression(const TableOptions& options);
 
+// The entries that mean the default. Drivers export a null option as `{}`, which means "disabled".
+NameMap<std::string> get_default_compression_entries();
+// Returns null if the table has no valid option, or the default entries.
+const NameMap<std::string>* find_compression_entries(const TableOptions& options);
+
 }  // namespace widecore

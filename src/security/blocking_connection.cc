@@ -7,6 +7,21 @@
 #include <cstring>
 
 namespace widecore::security {
+namespace {
+
+// The alert passes through memory, because OpenSSL's own write could raise SIGPIPE.
+void send_close_notify(SSL* connection, const FileDescriptor& socket) {
+  if (SSL_is_init_finished(connection) == 0) return;
+  BIO* const output = BIO_new(BIO_s_mem());
+  SSL_set0_wbio(connection, output);
+  SSL_shutdown(connection);
+  std::array<char, 256> alert{};
+  if (const int size = BIO_read(output, alert.data(), alert.size()); size > 0) {
+    send(socket.get(), alert.data(), size, MSG_NOSIGNAL | MSG_DONTWAIT);
+  }
+}
+
+}  // namespace
 
 Result<> BlockingConnection::connect_socket(const HostAndPort& destination, Duration idle_timeout) {
   addrinfo* results = nullptr;
@@ -25,15 +40,16 @@ Result<> BlockingConnection::connect_socket(const HostAndPort& destination, Dura
   ASSIGN_OR_RETURN(address_.ip, parse_ip_address(numeric_host.data()));
   address_.port = destination.port;
 
-  socket_ = FileDescriptor(socket(resolved->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  socket_ =
+      std::make_shared<FileDescriptor>(socket(resolved->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const auto set_timeout = [&](int option, Duration duration) {
     const timeval timeout{to_microseconds(duration) / 1'000'000,
                           to_microseconds(duration) % 1'000'000};
-    setsockopt(socket_.get(), SOL_SOCKET, option, &timeout, sizeof(timeout));
+    setsockopt(socket_->get(), SOL_SOCKET, option, &timeout, sizeof(timeout));
   };
   set_timeout(SO_RCVTIMEO, idle_timeout);
   set_timeout(SO_SNDTIMEO, ConnectOptions().timeout);  // It also applies to connect().
-  if (connect(socket_.get(), resolved->ai_addr, resolved->ai_addrlen) != 0) {
+  if (connect(socket_->get(), resolved->ai_addr, resolved->ai_addrlen) != 0) {
     return make_error(ErrorCode::connection_failed, "cannot connect to {}: {}",
                       format_socket_address(address_),
                       std::strerror(errno == EINPROGRESS ? ETIMEDOUT : errno));
@@ -48,8 +64,11 @@ Result<BlockingConnection> BlockingConnection::open(const HostAndPort& destinati
   BlockingConnection connection;
   RETURN_IF_ERROR(connection.connect_socket(destination, idle_timeout));
   if (credentials == nullptr) return connection;
-  connection.tls_.reset(SSL_new(credentials.get()), SSL_free);
-  SSL_set_fd(connection.tls_.get(), connection.socket_.get());
+  connection.tls_.reset(SSL_new(credentials.get()), [socket = connection.socket_](SSL* tls) {
+    send_close_notify(tls, *socket);
+    SSL_free(tls);
+  });
+  SSL_set_fd(connection.tls_.get(), connection.socket_->get());
   configure_role(connection.tls_.get(), TlsRole::client, connection.address_.ip);
   ASSIGN_OR_RETURN(const bool is_complete,
                    advance_handshake(connection.tls_.get(), connection.address_));
@@ -65,7 +84,7 @@ std::unexpected<Error> BlockingConnection::make_transfer_error() const {
 Result<> BlockingConnection::send_bytes(Bytes bytes) {
   while (!bytes.empty()) {
     const ssize_t size = tls_ ? SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size()))
-                              : send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+                              : send(socket_->get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
     if (size <= 0) return make_transfer_error();
     bytes.remove_prefix(size);
   }
@@ -78,7 +97,7 @@ Result<std::string> BlockingConnection::receive_bytes() {
   do {  // A socket with a timeout reports EINTR when the process is stopped and continued.
     errno = 0;
     size = tls_ ? SSL_read(tls_.get(), buffer.data(), buffer.size())
-                : recv(socket_.get(), buffer.data(), buffer.size(), 0);
+                : recv(socket_->get(), buffer.data(), buffer.size(), 0);
   } while (size < 0 && errno == EINTR);
   if (size <= 0) return make_transfer_error();
   return std::string(buffer.data(), size);

@@ -25,8 +25,8 @@ class BlockingConnection {
   std::unexpected<Error> make_transfer_error() const;
 
   SocketAddress address_;
-  FileDescriptor socket_;
-  std::shared_ptr<ssl_st> tls_;
+  std::shared_ptr<FileDescriptor> socket_;
+  std::shared_ptr<ssl_st> tls_;  // Its deleter sends close_notify, so it shares `socket_`.
 };
 
 }  // namespace widecore::security

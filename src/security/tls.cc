@@ -84,7 +84,7 @@ void configure_role(SSL* connection, TlsRole role, const IpAddress& remote_addre
   } else {
     SSL_set_accept_state(connection);
   }
-  if (role != TlsRole::server) {
+  if (role == TlsRole::client || role == TlsRole::mutual_server) {
     SSL_set_verify(connection, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
                    accept_host_id_as_name);
   }
@@ -109,29 +109,45 @@ Task<Result<Socket>> TlsContext::perform_handshake(Socket transport, TlsRole rol
                                                    MonotonicTime deadline, Uuid peer_host_id) {
   const SocketAddress remote_address = transport.get_remote_address();
   const TlsCredentials credentials = credentials_;
+  HandshakeQueue& queue = queues_by_role_[std::to_underlying(role)];
   std::optional<TlsEngine> engine;
   while (true) {
-    Semaphore::Permit permit = co_await computation_slots_.acquire(1, deadline);
-    if (!permit) co_return make_error(ErrorCode::timeout, "too many concurrent TLS handshakes");
+    const bool needs_input = engine || role != TlsRole::client;
+    if (needs_input && !co_await transport.wait_for_input(1, deadline)) {
+      co_return make_error(ErrorCode::connection_failed, "TLS handshake: {}",
+                           transport.get_error().message);
+    }
+    if (!co_await queue.acquire_slot(
+            engine ? HandshakeQueue::Step::later : HandshakeQueue::Step::first, deadline)) {
+      co_return make_error(ErrorCode::timeout, "too many concurrent TLS handshakes");
+    }
+    // A peer may end its output after its last handshake message, but not after its first.
+    if (!engine && needs_input && transport.get_arrived_input().has_ended) {
+      queue.release_slot();
+      co_return make_error(ErrorCode::connection_failed, "TLS handshake: closed by {}",
+                           format_socket_address(remote_address));
+    }
+    // Only this task changes the input, and only by waiting for it.
+    const Bytes input = transport.get_input();
+    size_t imported_size = 0;
     const Result<bool> is_complete = co_await run_on_auxiliary_thread([&] {
       if (!engine) configure_role(engine.emplace(credentials.get()).get(), role, remote_address.ip);
+      imported_size = engine->import_ciphertext(input);
       return advance_handshake(engine->get(), remote_address);
     });
-    permit.release();
+    queue.release_slot();
+    transport.consume_input(imported_size);
     engine->export_ciphertext(transport);
     if (!is_complete) {
       co_await transport.drain_output(0, deadline);  // The alert tells the peer the reason.
       co_return std::unexpected(is_complete.error());
     }
     if (*is_complete) {
-      CO_RETURN_IF_ERROR(check_peer_host_id(engine->get(), peer_host_id));
-      co_return make_tls_socket(std::move(transport), std::move(*engine));
+      const Result<> identity = check_peer_host_id(engine->get(), peer_host_id);
+      Socket socket = make_tls_socket(std::move(transport), std::move(*engine));
+      CO_RETURN_IF_ERROR(identity);
+      co_return socket;
     }
-    if (!co_await transport.wait_for_input(1, deadline)) {
-      co_return make_error(ErrorCode::connection_failed, "TLS handshake: {}",
-                           transport.get_error().message);
-    }
-    engine->import_ciphertext(transport);
   }
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string>
 
 #include "base/uuid.h"
 #include "runtime/socket.h"
+#include "security/handshake_queue.h"
 
 struct ssl_ctx_st;
 struct ssl_st;
@@ -25,9 +27,11 @@ using TlsCredentials = std::shared_ptr<ssl_ctx_st>;
 Task<Result<TlsCredentials>> load_tls_credentials(TlsFiles files);
 Result<TlsCredentials> load_tls_credentials_blocking(const TlsFiles& files);
 
+// Each role has its own handshake queue, so a burst of clients delays no peer and no probe.
 enum class TlsRole : uint8_t {
   client,         // The server's certificate must name its IP address or a host id.
-  server,         // The client needs no certificate.
+  cql_server,     // The client needs no certificate.
+  http_server,    // The client needs no certificate.
   mutual_server,  // The client needs a certificate of a trusted authority.
 };
 
@@ -56,8 +60,7 @@ class TlsContext {
 
  private:
   TlsCredentials credentials_;
-  // Keeps a burst of handshakes from queueing ahead of the auxiliary thread's other work.
-  Semaphore computation_slots_{2};
+  std::array<HandshakeQueue, std::to_underlying(TlsRole::mutual_server) + 1> queues_by_role_;
 };
 
 }  // namespace widecore::security

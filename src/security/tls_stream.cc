@@ -14,6 +14,8 @@ namespace {
 
 // The most bytes that are encrypted or decrypted without yielding: about 30 us.
 constexpr size_t kMaxStepBytes = 64_KiB;
+// How long a closed connection waits for the kernel to accept its last alert.
+constexpr Duration kAlertTimeout = 1s;
 
 // A stream whose transport is another socket, so that plain sockets pay nothing for TLS.
 class TlsStream final : public SocketStream {
@@ -51,8 +53,12 @@ class TlsStream final : public SocketStream {
     return record == record_ends_.end() ? 0 : record->transport_offset;
   }
   void close_transport() override {
-    transport_.close();
     input_capacity_.notify_all();
+    // close_notify would tell the peer that a truncated stream is complete.
+    if (get_unsent_bytes() > 0 || (has_protocol_failed_ && transport_.get_unsent_bytes() == 0)) {
+      return transport_.close();
+    }
+    tasks_.spawn(send_last_alert());
   }
   void release_stream() override {
     [](TlsStream* stream) -> DetachedTask {
@@ -74,8 +80,19 @@ class TlsStream final : public SocketStream {
     complete_send(plaintext.size());
   }
 
+  // OpenSSL has already produced the alert of a protocol error.
+  Task<> send_last_alert() {
+    if (!has_protocol_failed_) {
+      SSL_shutdown(engine_.get());
+      ERR_clear_error();
+      engine_.export_ciphertext(transport_);
+    }
+    co_await transport_.drain_output(0, get_cached_time() + kAlertTimeout);
+    transport_.close();
+  }
+
   Task<> receive_records() {
-    while (decrypt_input()) {
+    while (can_receive() && decrypt_input()) {
       while (can_receive() && is_input_full()) co_await input_capacity_.wait();
       co_await yield_if_needed();
       // A peer that requests key updates and never reads must not grow the output.
@@ -83,7 +100,7 @@ class TlsStream final : public SocketStream {
         co_await transport_.drain_output(2 * kMaxStepBytes);
       }
       if (!can_receive() || !co_await transport_.wait_for_input()) break;
-      engine_.import_ciphertext(transport_);
+      transport_.consume_input(engine_.import_ciphertext(transport_.get_input()));
     }
     handle_end_of_input();
   }
@@ -108,12 +125,14 @@ class TlsStream final : public SocketStream {
   void fail_protocol() {
     // An entry left in the thread's error queue would fail the next call for another connection.
     ERR_clear_error();
+    has_protocol_failed_ = true;
     handle_failure(EPROTO);
   }
 
   Socket transport_;
   TlsEngine engine_;
   std::vector<RecordEnd> record_ends_;  // From the last consumed byte on.
+  bool has_protocol_failed_ = false;
   ConditionVariable input_capacity_;
   WaitGroup tasks_;
 };
@@ -141,11 +160,10 @@ TlsEngine::TlsEngine(SSL_CTX* context) : connection_(SSL_new(context), SSL_free)
   SSL_set_bio(get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
 }
 
-void TlsEngine::import_ciphertext(Socket& transport) {
-  const Bytes input = transport.get_input().substr(0, kMaxStepBytes);
-  WIDECORE_ASSERT(BIO_write(SSL_get_rbio(get()), input.data(), input.size()) ==
-                  static_cast<int>(input.size()));
-  transport.consume_input(input.size());
+size_t TlsEngine::import_ciphertext(Bytes input) {
+  const auto size = static_cast<int>(std::min(input.size(), kMaxStepBytes));
+  WIDECORE_ASSERT(size == 0 || BIO_write(SSL_get_rbio(get()), input.data(), size) == size);
+  return size;
 }
 
 void TlsEngine::export_ciphertext(Socket& transport) {

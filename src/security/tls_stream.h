@@ -14,8 +14,8 @@ class TlsEngine {
   explicit TlsEngine(SSL_CTX* context);
 
   SSL* get() const { return connection_.get(); }
-  // Moves a bounded part of the input of `transport` into the engine.
-  void import_ciphertext(Socket& transport);
+  // Copies a bounded prefix of `input` into the engine, and returns its size.
+  size_t import_ciphertext(Bytes input);
   // Moves all that the engine has produced to the output of `transport`.
   void export_ciphertext(Socket& transport);
 

@@ -95,7 +95,7 @@ CoreSecurity::CoreSecurity(const SecurityMaterial& material)
 Task<Result<Socket>> open_server_socket(AcceptedConnection connection, security::TlsContext* tls) {
   Socket socket(std::move(connection));
   if (tls == nullptr) co_return socket;
-  co_return co_await tls->perform_handshake(std::move(socket), security::TlsRole::server,
+  co_return co_await tls->perform_handshake(std::move(socket), security::TlsRole::cql_server,
                                             get_monotonic_time() + kHandshakeTimeout);
 }
 

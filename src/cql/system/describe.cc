@@ -94,11 +94,7 @@ std::string format_create_table(const TableSchema& table, bool includes_internal
   clauses.push_back(fmt::format("gc_grace_seconds = {}", options.gc_grace_seconds));
   clauses.push_back(fmt::format("read_repair = '{}'", options.get_read_repair_name()));
   for (const auto& [name, value] : options.ignored_options) {
-    // 0.1.0 stored any compression option. One that is now refused acts as the default.
-    const auto* entries = std::get_if<NameMap<std::string>>(&value);
-    if (name == kCompressionOption && entries != nullptr && !parse_compression_option(*entries)) {
-      continue;
-    }
+    if (name == kCompressionOption && find_compression_entries(options) == nullptr) continue;
     clauses.push_back(name + " = " + format_ignored_option(name, value));
   }
   return fmt::format("CREATE TABLE {} (\n{}\n) WITH {};",

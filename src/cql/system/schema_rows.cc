@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cql/system/system_schema.h"
+#include "model/compression_option.h"
 #include "model/table_options.h"
 
 namespace widecore::cql {
@@ -68,8 +69,11 @@ void write_table_row(SystemRowWriter& writer, const TableSchema& table) {
   writer.set_integer("default_time_to_live", table.options.default_ttl_seconds);
   writer.set_integer("gc_grace_seconds", table.options.gc_grace_seconds);
   writer.set_value("read_repair", table.options.get_read_repair_name());
+  const NameMap<std::string>* compression = find_compression_entries(table.options);
+  writer.set_map(kCompressionOption,
+                 compression ? *compression : get_default_compression_entries());
   for (const auto& [name, value] : table.options.ignored_options) {
-    write_ignored_option(writer, name, value);
+    if (name != kCompressionOption) write_ignored_option(writer, name, value);
   }
 }
 

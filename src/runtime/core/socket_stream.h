@@ -63,6 +63,7 @@ class SocketStream : public ListNode {
            (batches_receives() ? kMaxBatchedStagedInputBytes : kMaxStagedInputBytes);
   }
   bool can_receive() const { return state_ == State::open; }
+  size_t get_unsent_bytes() const { return output_.size() + sending_.size() - sent_bytes_; }
 
  private:
   friend class Socket;
@@ -74,7 +75,6 @@ class SocketStream : public ListNode {
   static constexpr size_t kMaxBatchBytes = 64_KiB;
 
   size_t get_input_size() const { return input_.size() - consumed_bytes_; }
-  size_t get_unsent_bytes() const { return output_.size() + sending_.size() - sent_bytes_; }
   // Invalidates the reader's view and moves the staged input behind it.
   void prepare_input();
   void measure_input_density();

@@ -1,6 +1,7 @@
 #include "server/http/http_message.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/chrono.h>
 #include <http_parser.h>
 
 namespace widecore::server {
@@ -57,6 +58,32 @@ http_parser_settings make_parser_settings() {
   };
 }
 
+// `extra_headers` is empty or a sequence of lines that end in CRLF.
+void append_response_head(ByteBuffer& output, int status, std::string_view content_type,
+                          std::string_view extra_headers) {
+  output.append(
+      fmt::format("HTTP/1.1 {} {}\r\nDate: {:%a, %d %b %Y %T} GMT\r\nContent-Type: {}\r\n"
+                  "X-Content-Type-Options: nosniff\r\nConnection: close\r\n{}\r\n",
+                  status, http_status_str(static_cast<http_status>(status)),
+                  fmt::gmtime(static_cast<time_t>(get_wall_time().time_since_epoch() / 1s)),
+                  content_type, extra_headers));
+}
+
+// The header lines that RFC 9110 requires with `status`.
+std::string_view get_required_headers(const HttpMessage& request, int status) {
+  switch (status) {
+    case HTTP_STATUS_UNAUTHORIZED:
+      return "WWW-Authenticate: Basic realm=\"widecore\", charset=\"UTF-8\"\r\n";
+    case HTTP_STATUS_METHOD_NOT_ALLOWED:
+      return request.path.starts_with(kAdminPathPrefix) ? "Allow: POST\r\n"
+                                                        : "Allow: GET, HEAD\r\n";
+    case HTTP_STATUS_UPGRADE_REQUIRED:
+      return "Upgrade: TLS/1.2, HTTP/1.1\r\nConnection: upgrade\r\n";
+    default:
+      return {};
+  }
+}
+
 }  // namespace
 
 Task<Result<HttpMessage>> read_http_request(Socket& socket, MonotonicTime deadline) {
@@ -109,18 +136,20 @@ Result<std::optional<HttpResponseHead>> parse_http_response_head(Bytes input) {
                     http_errno_description(HTTP_PARSER_ERRNO(&parser)));
 }
 
-void append_http_response_head(ByteBuffer& output, int status, std::string_view content_type,
-                               std::string_view extra_headers) {
-  output.append(fmt::format(
-      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nX-Content-Type-Options: nosniff\r\n"
-      "Connection: close\r\n{}\r\n",
-      status, http_status_str(static_cast<http_status>(status)), content_type, extra_headers));
+HttpResponse make_text_response(int status, std::string_view text) {
+  return {status, fmt::format("{}\n", text)};
 }
 
-void append_http_text_response(ByteBuffer& output, int status, std::string_view text) {
-  append_http_response_head(output, status, "text/plain; charset=utf-8");
-  output.append(text);
-  output.push_back('\n');
+void append_http_response(ByteBuffer& output, const HttpMessage& request,
+                          const HttpResponse& response) {
+  append_response_head(output, response.status, response.content_type,
+                       fmt::format("Content-Length: {}\r\n{}", response.body.size(),
+                                   get_required_headers(request, response.status)));
+  if (request.method != "HEAD") output.append(response.body);
+}
+
+void append_streamed_response_head(ByteBuffer& output, std::string_view content_type) {
+  append_response_head(output, HTTP_STATUS_OK, content_type, {});
 }
 
 }  // namespace widecore::server

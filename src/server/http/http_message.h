@@ -6,14 +6,15 @@
 #include "base/result.h"
 #include "runtime/socket.h"
 
-// The HTTP/1.1 subset of the metrics endpoint and the admin API: one exchange per connection, and a
-// response body that ends with the connection.
+// The HTTP/1.1 subset of the metrics endpoint and the admin API: one exchange per connection.
 namespace widecore::server {
 
 // The body of a node's 401 response to a request without credentials. The admin client recognizes
 // nodes of all releases by it, so it must not change.
 constexpr std::string_view kCredentialsRequiredText =
     "admin commands need the credentials of a superuser; use --password-file";
+
+constexpr std::string_view kAdminPathPrefix = "/admin/";
 
 struct HttpMessage {
   std::string method;
@@ -37,9 +38,18 @@ struct HttpResponseHead {
 // Returns nothing if `input` ends within the head. Errors: protocol_error.
 Result<std::optional<HttpResponseHead>> parse_http_response_head(Bytes input);
 
-// `extra_headers` is empty or a sequence of lines that end in CRLF.
-void append_http_response_head(ByteBuffer& output, int status, std::string_view content_type,
-                               std::string_view extra_headers = {});
-void append_http_text_response(ByteBuffer& output, int status, std::string_view text);
+struct HttpResponse {
+  int status = 0;
+  std::string body;
+  std::string_view content_type = "text/plain; charset=utf-8";
+};
+
+// The body is `text` and a newline.
+HttpResponse make_text_response(int status, std::string_view text);
+// `request` selects the allowed methods of status 405, and whether the body is omitted for HEAD.
+void append_http_response(ByteBuffer& output, const HttpMessage& request,
+                          const HttpResponse& response);
+// The head of a response with status 200 whose body ends with the connection.
+void append_streamed_response_head(ByteBuffer& output, std::string_view content_type);
 
 }  // namespace widecore::server

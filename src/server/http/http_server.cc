@@ -19,7 +19,6 @@
 namespace widecore::server {
 namespace {
 
-constexpr std::string_view kAdminPathPrefix = "/admin/";
 // The first byte of a TLS connection. No HTTP request starts with it.
 constexpr char kTlsHandshakeRecordType = 0x16;
 constexpr Duration kTransferTimeout = 10s;
@@ -100,7 +99,7 @@ void send_line(Socket& socket, const Json& object) {
 // Streams one JSON object per line: heartbeats and progress, and last the result or the error.
 Task<> run_admin_command(Node& node, Socket& socket, const AdminCommand& command,
                          AdminArguments arguments) {
-  append_http_response_head(socket.get_output(), 200, "application/x-ndjson");
+  append_streamed_response_head(socket.get_output(), "application/x-ndjson");
   Timer heartbeat_timer;
   heartbeat_timer.set_callback([&] {
     if (socket.get_unsent_bytes() == 0) send_line(socket, Json::object());
@@ -126,7 +125,7 @@ Task<> run_admin_command(Node& node, Socket& socket, const AdminCommand& command
 Task<> serve_admin_request(Node& node, Socket& socket, const HttpMessage& request,
                            ConnectionSlot& slot, Authenticator::Attempt& attempt) {
   const auto refuse = [&](int status, std::string_view reason) {
-    append_http_text_response(socket.get_output(), status, reason);
+    append_http_response(socket.get_output(), request, make_text_response(status, reason));
   };
   if (request.method != "POST") co_return refuse(405, "admin commands need the method POST");
   if (may_come_from_browser(request)) {
@@ -148,6 +147,27 @@ Task<> serve_admin_request(Node& node, Socket& socket, const HttpMessage& reques
   co_await run_admin_command(node, socket, *command, std::move(*arguments));
 }
 
+Task<HttpResponse> answer_monitoring_request(Node& node, const HttpMessage& request) {
+  if (request.path != "/metrics" && request.path != "/health" && request.path != "/ready") {
+    co_return make_text_response(
+        404, "expected GET /metrics, /health or /ready, or POST /admin/COMMAND");
+  }
+  if (request.method != "GET" && request.method != "HEAD") {
+    co_return make_text_response(405, request.path + " needs the method GET or HEAD");
+  }
+  if (request.path == "/metrics") {
+    co_return HttpResponse{200, co_await collect_metrics(),
+                           "text/plain; version=0.0.4; charset=utf-8"};
+  }
+  if (request.path == "/health") {
+    co_await run_on_all_cores([] {});
+    co_return make_text_response(200, "every core responds");
+  }
+  const std::optional<std::string> reason =
+      co_await find_unreadiness_reason(node, Readiness::serves_clients);
+  co_return make_text_response(reason ? 503 : 200, "the node " + reason.value_or("is ready"));
+}
+
 bool requires_tls(const Configuration& configuration, const HttpMessage& request) {
   return request.path.starts_with(kAdminPathPrefix) ? configuration.requires_tls_for_admin_api()
                                                     : configuration.http_tls;
@@ -163,35 +183,23 @@ Task<> serve_connection(Node& node, AcceptedConnection connection,
   security::TlsContext* tls = node.get_services().security->tls.get();
   const bool is_encrypted = tls != nullptr && socket.get_input()[0] == kTlsHandshakeRecordType;
   if (is_encrypted) {
-    Result<Socket> secured =
-        co_await tls->perform_handshake(std::move(socket), security::TlsRole::server, deadline);
+    Result<Socket> secured = co_await tls->perform_handshake(
+        std::move(socket), security::TlsRole::http_server, deadline);
     if (!secured) co_return;
     socket = std::move(*secured);
   }
   const Result<HttpMessage> request = co_await read_http_request(socket, deadline);
   if (!request) {
-    append_http_text_response(socket.get_output(), 400, request.error().message);
+    append_http_response(socket.get_output(), {}, make_text_response(400, request.error().message));
   } else if (!is_encrypted && requires_tls(node.get_configuration(), *request)) {
-    append_http_text_response(socket.get_output(), 426,
-                              "this request needs TLS; use --tls-ca-file, or an https URL");
+    append_http_response(
+        socket.get_output(), *request,
+        make_text_response(426, "this request needs TLS; use --tls-ca-file, or an https URL"));
   } else if (request->path.starts_with(kAdminPathPrefix)) {
     co_await serve_admin_request(node, socket, *request, *slot, *attempt);
-  } else if (request->path == "/metrics" && request->method == "GET") {
-    const std::string metrics = co_await collect_metrics();
-    append_http_response_head(socket.get_output(), 200, "text/plain; version=0.0.4; charset=utf-8",
-                              fmt::format("Content-Length: {}\r\n", metrics.size()));
-    socket.get_output().append(metrics);
-  } else if (request->path == "/health" && request->method == "GET") {
-    co_await run_on_all_cores([] {});
-    append_http_text_response(socket.get_output(), 200, "every core responds");
-  } else if (request->path == "/ready" && request->method == "GET") {
-    const std::optional<std::string> reason =
-        co_await find_unreadiness_reason(node, Readiness::serves_clients);
-    append_http_text_response(socket.get_output(), reason ? 503 : 200,
-                              "the node " + reason.value_or("is ready"));
   } else {
-    append_http_text_response(socket.get_output(), 404,
-                              "expected GET /metrics, /health or /ready, or POST /admin/COMMAND");
+    const HttpResponse response = co_await answer_monitoring_request(node, *request);
+    append_http_response(socket.get_output(), *request, response);
   }
   co_await socket.drain_output(0, get_monotonic_time() + kTransferTimeout);
 }

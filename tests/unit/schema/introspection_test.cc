@@ -84,6 +84,19 @@ TEST_F(IntrospectionTest, UnknownCompressionClassOfTheFirstReleaseIsNotDescribed
   EXPECT_EQ(get_table("plain").columns, table->columns);
 }
 
+TEST_F(IntrospectionTest, DefaultCompressionSurvivesAnExportOfSystemSchema) {
+  const auto read_compression = [&] {
+    return read_column("tables", "compression", {"ks", "plain"});
+  };
+  const auto default_value = read_compression();
+  const std::string description = run_describe("DESC plain").value().rows[0][3];
+  execute_all({"ALTER TABLE plain WITH compression = {}"});
+  EXPECT_NE(read_compression(), default_value);
+  execute_all({"ALTER TABLE plain WITH compression = {'enabled': 'true'}"});
+  EXPECT_EQ(read_compression(), default_value);
+  EXPECT_EQ(run_describe("DESC plain").value().rows[0][3], description);
+}
+
 TEST_F(IntrospectionTest, DescribesEachSubject) {
   EXPECT_EQ(run_describe("DESC plain").value().rows[0][3],
             "CREATE TABLE ks.plain (\n    k int PRIMARY KEY,\n    v text\n) WITH comment = ''\n"

@@ -1,0 +1,1 @@
+add_widecore_test(security widecore_security)
