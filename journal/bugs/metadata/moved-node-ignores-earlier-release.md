@@ -10,4 +10,4 @@ its wait. A vote request of 0.2.0 has no `removed_nodes`, so `check_address_fenc
 
 **Open.** No fix was attempted. Without that commit, the log or a quorum can fork.
 
-**Test.** `test_moved_node_with_a_shorter_log_admits_an_empty_one`, an expected failure. It passes without the missed schema change.
+**Test.** `test_moved_voter_beside_an_empty_one_waits_for_confirm_disks`. Since the [strict voter rule](../../design/strict-voter-recovery.md), this wait is intended with any release and any log length, and `confirm-disks` ends it.

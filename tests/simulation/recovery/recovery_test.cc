@@ -476,13 +476,13 @@ TEST_F(RecoveryTest, RolledBackNodeGetsBackAWriteThatItHadReplayed) {
     restore_disk(snapshot);
     start_node(1);
     simulation_.run_for(5s);
-    if (count_disk_losses() != 0) {
-      restart_node(2);
-      machines_[2]->cut_power();
-      continue;
+    if (count_disk_losses() == 0) {
+      ++unobserved_rollback_count;
+      EXPECT_EQ(read_from_store(1, key), row_);
     }
-    ++unobserved_rollback_count;
-    EXPECT_EQ(read_from_store(1, key), row_);
+    // Node 1 acknowledges the next write only after node 2 has verified its disk.
+    restart_node(2);
+    machines_[2]->cut_power();
   }
   EXPECT_GT(unobserved_rollback_count, 0);
 }

@@ -33,7 +33,13 @@ TEST_F(ReusedAddressTest, RemovalReleasesAMovedNodeThatWaitsForTheDeadOne) {
   start_node(3);
   simulation_.run_for(20s);
   ASSERT_FALSE(is_serving(3));
-  ASSERT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
+  ASSERT_OK(start_change(0, cluster::RemoveNodes{{dead_id}}));
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(3); }, 1min));
+  // The removal fences the earlier process, but does not prove that this disk is no old copy.
+  simulation_.run_for(30s);
+  ASSERT_TRUE(get_topology().is_moving_data());
+  confirm_disk(3);
+  wait_for_transition();
   wait_for_recovery(3);
   EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
 }
