@@ -15,8 +15,16 @@ constexpr Duration kMaxCheckInterval = 1min;
 constexpr size_t kConcurrentSpanCount = 32;
 // A peer that stops answering closes the connection long before this.
 constexpr Duration kDelegationTimeout = 12h;
-constexpr int kMaxReconnectCount = 3;
-constexpr Duration kReconnectDelay = 250ms;
+constexpr int kMaxRetryCount = 3;
+constexpr Duration kRetryDelay = 250ms;
+
+// After a partition, a connection that the peer has closed fails when it is next used. A purge
+// round reports a conflict if the topology changes or a replica restarts during it. A suspended
+// replica is not ready until it has resumed.
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::connection_failed || error.code == ErrorCode::conflict ||
+         error.code == ErrorCode::not_ready;
+}
 
 // Tells whether `is_matching` accepts any replica of `token`, in any keyspace.
 bool has_replica(const cluster::ClusterMetadata& metadata, Token token,
@@ -155,11 +163,8 @@ Task<Result<RepairSummary>> RepairScheduler::synchronize_ring(RingRepairRequest 
                                : synchronize_span(request.mode, scope);
       };
       Result<RepairSummary> part = co_await run_attempt();
-      // After a partition, a connection that the peer has closed fails when it is next used.
-      for (int retry = 0;
-           retry < kMaxReconnectCount && !part && part.error().code == ErrorCode::connection_failed;
-           ++retry) {
-        co_await sleep_for(kReconnectDelay);
+      for (int retry = 0; retry < kMaxRetryCount && !part && is_transient(part.error()); ++retry) {
+        co_await sleep_for(kRetryDelay);
         part = co_await run_attempt();
       }
       if (part) {

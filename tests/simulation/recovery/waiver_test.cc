@@ -196,5 +196,18 @@ TEST_F(WaiverTest, WaitingNodeCoordinatesQuorumWrites) {
   EXPECT_FALSE(read_partition(kRebooted, 0, ConsistencyLevel::quorum));
 }
 
+TEST_F(WaiverTest, RepairOutlastsASuspensionAndAResumption) {
+  std::optional<Result<convergence::RepairSummary>> outcome;
+  const auto repair_ring = [&]() -> Task<> {
+    outcome = co_await nodes_[kThird]->get_repair_scheduler().synchronize_ring({});
+  };
+  run_on_node(kThird, 0, [&](auto&) { spawn(repair_ring()); });
+  simulation_.run_for(100ms);
+  ASSERT_OK(start_change(0, cluster::SuspendNodes{{get_node_id(kAbsent)}, get_topology().epoch}));
+  ASSERT_FALSE(outcome);
+  ASSERT_TRUE(simulation_.run_until([&] { return outcome.has_value(); }, 2min));
+  EXPECT_OK(*outcome);
+}
+
 }  // namespace
 }  // namespace widecore::replication
