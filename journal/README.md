@@ -8,6 +8,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Address changes](design/address-changes.md)
 - [New requests are read last](design/admission-order.md)
 - [Atomic repair of large partitions](design/atomic-partition-copies.md)
+- [Atomic partitions in snapshots and restores](design/atomic-restore.md)
 - [Read repair that is atomic and bounded](design/bounded-read-repair.md)
 - [The cost of a cache miss and of a replica write](design/cache-miss.md)
 - [Row cache: what to keep](design/cache-policy.md)

@@ -123,8 +123,9 @@ class ArchiveReader {
                                      ? reader.get_header()
                                      : PartitionHeader{.tombstone = reader.get_header().tombstone});
         partition.append(block.entries);
-        boundary = ByteBuffer(block.range.end);
-        CO_RETURN_IF_ERROR(co_await consume_partition_(scanner.get_key(), partition));
+        const ByteBuffer start = std::exchange(boundary, ByteBuffer(block.range.end));
+        CO_RETURN_IF_ERROR(
+            co_await consume_partition_(scanner.get_key(), partition, {start, boundary}));
         co_await yield_if_needed();
       }
     }

@@ -190,6 +190,52 @@ def test_large_cells_are_restored(start_cluster: StartCluster) -> None:
     cluster.nodes[0].run_admin_command("check-restore")
 
 
+def test_concurrent_restores_show_only_whole_partitions(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(ClusterOptions())
+    session = cluster.open_session()
+    create_keyspace(session, "ks")
+    session.execute("CREATE TABLE wide (k int, c int, v blob, PRIMARY KEY (k, c))")
+    insert = session.prepare("INSERT INTO wide (k, c, v) VALUES (?, ?, ?)")
+    keys, row_count = range(8), 60
+    for key in keys:
+        for row in range(row_count):
+            session.execute(insert, (key, row, random.Random(row).randbytes(50_000)))
+    for node in cluster.nodes:
+        node.run_admin_command("snapshot", "--name=wide")
+    session.execute("TRUNCATE wide")
+    select = f"SELECT c FROM wide WHERE k = {{}} AND c IN (0, {row_count - 1})"
+    with ThreadPoolExecutor() as executor:
+        restores = [executor.submit(restore_table, node, "wide") for node in cluster.nodes]
+        while not all(restore.done() for restore in restores):
+            for key in keys:
+                assert len(select_rows(session, select.format(key))) in (0, 2)
+        for restore in restores:
+            restore.result()
+    assert select_rows(session, "SELECT count(*) FROM wide") == [(len(keys) * row_count,)]
+    cluster.nodes[0].run_admin_command("check-restore")
+
+
+def test_partition_with_an_oversized_value_is_omitted(start_cluster: StartCluster) -> None:
+    schema = "CREATE TABLE wide (k int, c int, v blob, PRIMARY KEY (k, c))"
+    source = start_cluster(ClusterOptions(node_count=1, cores_per_node=1, memory_per_core="2G"))
+    target = start_cluster(ClusterOptions(node_count=1))
+    source_session, target_session = source.open_session(), target.open_session()
+    for session in source_session, target_session:
+        create_keyspace(session, "ks", replication_factor=1)
+        session.execute(schema)
+    insert = source_session.prepare("INSERT INTO wide (k, c, v) VALUES (?, ?, ?)")
+    for key in range(4):
+        source_session.execute(insert, (key, 0, b"small"))
+    source_session.execute(insert, (1, 1, bytes(10_000_000)))
+    source.nodes[0].run_admin_command("snapshot", "--name=wide")
+    shutil.copytree(
+        source.nodes[0].data_directory / "snapshots/wide",
+        target.nodes[0].data_directory / "snapshots/wide",
+    )
+    assert "too large" in get_admin_error(target.nodes[0], "restore", "--name=wide")
+    assert sorted(select_rows(target_session, "SELECT k FROM wide")) == [(0,), (2,), (3,)]
+
+
 @pytest.fixture
 def single_node(start_cluster: StartCluster) -> tuple[Node, Session]:
     cluster = start_cluster(ClusterOptions(node_count=1))

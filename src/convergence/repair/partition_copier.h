@@ -23,6 +23,8 @@ class PartitionCopier final : public replication::RepairHooks {
   Task<Result<uint64_t>> merge_partition(replication::OwnedPartitionKey key, NodeId node,
                                          std::vector<NodeId> peers, RepairMode mode,
                                          double backlog);
+  // Errors: not_ready: the local metadata lacks `node`.
+  Result<rpc::Endpoint> find_owning_core(NodeId node, Token token) const;
 
  private:
   // A copy to this core that another node awaits.
@@ -37,8 +39,6 @@ class PartitionCopier final : public replication::RepairHooks {
   Task<> run_requested_pull(PullPartitionRequest request, std::shared_ptr<RequestedPull> pull);
   Task<Result<std::monostate>> open_snapshot(OpenSnapshotRequest request);
   Task<Result<std::monostate>> close_snapshot(CloseSnapshotRequest request);
-  // Errors: not_ready: the local metadata lacks `node`.
-  Result<rpc::Endpoint> find_owning_core(NodeId node, Token token) const;
 
   RepairContext& context_;
   SessionTable<RequestedPull> requested_pulls_;

@@ -33,6 +33,42 @@ Task<ByteBuffer> subtract_parts(Bytes part, const ChunkData& local_parts) {
 
 }  // namespace
 
+Task<Result<>> install_partition(RepairContext& context, PartitionKey key,
+                                 storage::StagedPartition& staged,
+                                 std::optional<replication::MutationStamp> read_stamp,
+                                 std::function<Result<>()> check_precondition) {
+  std::shared_ptr<storage::SSTable> sstable;
+  if (!staged.is_in_memory()) {
+    CO_ASSIGN_OR_RETURN(sstable, co_await staged.finish_sstable());
+  }
+  replication::CatchUpService& catch_up = context.coordinator.get_catch_up();
+  const Semaphore::Permit permit = co_await context.installation_mutex.acquire();
+  CO_RETURN_IF_ERROR(co_await catch_up.mark_copied_partition(key));
+  if (sstable == nullptr) {
+    CO_RETURN_IF_ERROR(co_await catch_up.log_copied_partition(
+        {key, staged.get_partition()}, read_stamp.value_or(make_stamp(context, key)),
+        check_precondition));
+  } else {
+    const Result<> imported =
+        co_await context.store.import_partition(key, std::move(sstable), check_precondition);
+    if (!imported && check_precondition()) {
+      // A restart may find the file committed, after the marks of the partition have ended.
+      for (const NodeId peer : context.list_other_replicas(key)) {
+        context.coordinator.request_repair(peer);
+      }
+    }
+    CO_RETURN_IF_ERROR(imported);
+    context.staged_sstables.increment();
+    // An empty record advances the log position. Witnesses then notice a disk from before the
+    // import, and tracked reads that are in progress notice the change of the partition.
+    ByteBuffer empty_partition;
+    append_header(empty_partition);
+    CO_RETURN_IF_ERROR(co_await catch_up.log_copied_partition(
+        {key, empty_partition}, make_stamp(context, key), [] { return Result<>(); }));
+  }
+  co_return {};
+}
+
 PartitionPull::PartitionPull(RepairContext& context, const PullPartitionRequest& request,
                              RepairPeer source)
     : context_(context),
@@ -74,7 +110,11 @@ Task<Result<uint64_t>> PartitionPull::stage_and_install() {
     context_.compared_bytes.increment(chunk_bytes);
     if (!staged_.is_empty()) CO_RETURN_IF_ERROR(check_installation());
   }
-  if (!staged_.is_empty()) CO_RETURN_IF_ERROR(co_await install_staged_data());
+  if (!staged_.is_empty()) {
+    CO_RETURN_IF_ERROR(co_await install_partition(context_, key_, staged_, stamp_,
+                                                  [this] { return check_installation(); }));
+    context_.stored_bytes.increment(staged_bytes_);
+  }
   if (!covering_tombstones_.empty()) {
     ChunkData data;
     data.push_back({key_.token, request_.key.bytes, std::move(covering_tombstones_)});
@@ -131,40 +171,6 @@ Task<Result<>> PartitionPull::stage_part(Bytes part, const ChunkData& local_part
   }
   staged_bytes_ += missing.size();
   co_return co_await staged_.add_part(missing, storage::find_first_boundary(part));
-}
-
-Task<Result<>> PartitionPull::install_staged_data() {
-  std::shared_ptr<storage::SSTable> sstable;
-  if (!staged_.is_in_memory()) {
-    CO_ASSIGN_OR_RETURN(sstable, co_await staged_.finish_sstable());
-  }
-  replication::CatchUpService& catch_up = context_.coordinator.get_catch_up();
-  const auto check_precondition = [this] { return check_installation(); };
-  const Semaphore::Permit permit = co_await context_.installation_mutex.acquire();
-  CO_RETURN_IF_ERROR(co_await catch_up.mark_copied_partition(key_));
-  if (sstable == nullptr) {
-    CO_RETURN_IF_ERROR(co_await catch_up.log_copied_partition({key_, staged_.get_partition()},
-                                                              stamp_, check_precondition));
-  } else {
-    const Result<> imported =
-        co_await context_.store.import_partition(key_, std::move(sstable), check_precondition);
-    if (!imported && check_installation()) {
-      // A restart may find the file committed, after the marks of the partition have ended.
-      for (const NodeId peer : context_.list_other_replicas(key_)) {
-        context_.coordinator.request_repair(peer);
-      }
-    }
-    CO_RETURN_IF_ERROR(imported);
-    context_.staged_sstables.increment();
-    // An empty record advances the log position. Witnesses then notice a disk from before the
-    // import, and tracked reads that are in progress notice the change of the partition.
-    ByteBuffer empty_partition;
-    append_header(empty_partition);
-    CO_RETURN_IF_ERROR(co_await catch_up.log_copied_partition(
-        {key_, empty_partition}, make_stamp(context_, key_), [] { return Result<>(); }));
-  }
-  context_.stored_bytes.increment(staged_bytes_);
-  co_return {};
 }
 
 Result<> PartitionPull::check_installation() const {

@@ -5,6 +5,14 @@
 
 namespace widecore::convergence {
 
+// Marks `key` for the other replicas, and then makes `staged` durable and visible at one moment.
+// `read_stamp` is from before its data was read from a replica, and absent for other data.
+// Errors: those of storage and of `check_precondition`, which runs just before that moment.
+Task<Result<>> install_partition(RepairContext& context, PartitionKey key,
+                                 storage::StagedPartition& staged,
+                                 std::optional<replication::MutationStamp> read_stamp,
+                                 std::function<Result<>()> check_precondition);
+
 // Copies what this core lacks of one partition from a snapshot on another replica, and makes all
 // of it visible at one moment. The snapshot and this replica have only whole writes, so their union
 // has too. This replica needs no snapshot: what it had during the comparison it still has at the
@@ -23,7 +31,6 @@ class PartitionPull {
   // Returns the size of the data that it covered, and advances `start_`.
   Task<Result<size_t>> compare_next_chunk(FragmentSet& local, FragmentSet& received);
   Task<Result<>> stage_part(Bytes part, const ChunkData& local_parts);
-  Task<Result<>> install_staged_data();
   Result<> check_installation() const;
 
   RepairContext& context_;

@@ -129,4 +129,19 @@ struct PullPartitionRequest {
   WIDECORE_FIELDS(key, source, backlog, pull_id)
 };
 
+// One part of a partition for the PartitionReceiver of the core that owns `key`.
+struct UploadPartRequest {
+  static constexpr rpc::Verb kVerb = make_repair_verb(180);
+  using Response = std::monostate;
+
+  uint64_t upload_id = 0;
+  uint64_t part_index = 0;
+  replication::OwnedPartitionKey key;
+  // The arguments of StagedPartition::add_part().
+  ByteBuffer part;
+  std::string start;
+  bool is_last = false;  // The response then follows the installation.
+  WIDECORE_FIELDS(upload_id, part_index, key, part, start, is_last)
+};
+
 }  // namespace widecore::convergence

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_service.h"
 #include "cluster/tokens/group_tokens.h"
+#include "convergence/repair/partition_receiver.h"
 #include "convergence/repair/slice_synchronizer.h"
 
 namespace widecore::convergence {
@@ -70,7 +71,8 @@ RepairService::RepairService(rpc::RpcService& rpc, cluster::ClusterService& clus
                              RepairOptions options)
     : cluster_(cluster),
       context_(new RepairContext{rpc, cluster, store, coordinator, options}),
-      copier_(std::make_unique<PartitionCopier>(*context_)) {
+      copier_(std::make_unique<PartitionCopier>(*context_)),
+      receiver_(std::make_unique<PartitionReceiver>(*context_)) {
   context_->register_handlers();
 }
 
@@ -100,6 +102,24 @@ Task<Result<RepairSummary>> RepairService::repair_with_peer(NodeId peer, RepairS
 Task<Result<RepairSummary>> RepairService::check_inclusion_in_peer(NodeId peer, RepairScope scope) {
   return run_in_class(SchedulingClass::catch_up,
                       synchronize_scope(RepairMode::inclusion, std::move(scope), peer));
+}
+
+Task<Result<>> RepairService::upload_part(NodeId node, UploadPartRequest request,
+                                          MonotonicTime deadline) {
+  CO_ASSIGN_OR_RETURN(const rpc::Endpoint endpoint,
+                      copier_->find_owning_core(node, request.key.token));
+  if (node == cluster_.get_metadata()->get_local_node_id()) {
+    CO_RETURN_IF_ERROR(co_await run_in_class(SchedulingClass::catch_up,
+                                             receiver_->receive_part(std::move(request))));
+  } else {
+    CO_RETURN_IF_ERROR(co_await context_->rpc.call(endpoint, request, deadline));
+  }
+  co_return {};
+}
+
+Task<Result<>> RepairService::synchronize_partition(const replication::OwnedPartitionKey& key,
+                                                    std::vector<NodeId> nodes) {
+  return copier_->synchronize_partition(key, std::move(nodes));
 }
 
 Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, RepairScope scope,

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "convergence/repair/repair_types.h"
+#include "runtime/clock.h"
 #include "runtime/task.h"
 
 namespace widecore::cluster {
@@ -16,12 +17,15 @@ class Store;
 }
 namespace widecore::replication {
 class Coordinator;
-}
+struct OwnedPartitionKey;
+}  // namespace widecore::replication
 
 namespace widecore::convergence {
 
 class PartitionCopier;
+class PartitionReceiver;
 struct RepairContext;
+struct UploadPartRequest;
 
 // Synchronizes this core's replica with the cores that own the same tokens on other nodes, and
 // serves their requests. docs/manual/repair.md describes the protocol. One instance per core, which
@@ -54,6 +58,14 @@ class RepairService {
   // may be recovering, as in a pull.
   Task<Result<RepairSummary>> check_inclusion_in_peer(NodeId peer, RepairScope scope);
 
+  // Call these two on the core that owns the key.
+  // Stages one part of a partition on the current replica `node`, which installs all parts
+  // atomically with the last. An error discards the earlier parts, as does an idle timeout.
+  Task<Result<>> upload_part(NodeId node, UploadPartRequest request, MonotonicTime deadline);
+  // See RepairHooks::synchronize_partition().
+  Task<Result<>> synchronize_partition(const replication::OwnedPartitionKey& key,
+                                       std::vector<NodeId> nodes);
+
  private:
   Task<Result<RepairSummary>> synchronize_scope(RepairMode mode, RepairScope scope,
                                                 std::optional<NodeId> only_peer);
@@ -61,6 +73,7 @@ class RepairService {
   cluster::ClusterService& cluster_;
   const std::unique_ptr<RepairContext> context_;
   const std::unique_ptr<PartitionCopier> copier_;
+  const std::unique_ptr<PartitionReceiver> receiver_;
 };
 
 }  // namespace widecore::convergence

@@ -221,7 +221,7 @@ AdminCommand make_restore_command() {
                       "Also write rows whose deletions the snapshot's node may have lost",
                       AdminParameter::Kind::flag},
                      {"allow_purged_deletions",
-                      "Restore even if rows whose deletions the target has purged may return",
+                      "Restore even if rows whose deletions have been purged may return",
                       AdminParameter::Kind::flag}},
       .execute = execute_restore,
       .format_result = format_restore};

@@ -3,32 +3,22 @@
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
 #include "model/legacy_keys.h"
-#include "model/partition_transform.h"
-#include "replication/coordinator.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
 #include "server/backup/partition_converter.h"
-#include "server/backup/range_extender.h"
+#include "server/backup/partition_restorer.h"
+#include "server/backup/replica_retries.h"
 #include "server/backup/restore_ledger.h"
 #include "server/backup/snapshot_format.h"
 #include "server/backup/snapshot_horizons.h"
+#include "server/backup/snapshot_reader.h"
 #include "server/node.h"
 #include "storage/table_archive.h"
 
 namespace widecore::server {
 namespace {
 
-constexpr size_t kMutationBytes = 16_KiB;
-constexpr size_t kArchiveChunkBytes = 128_KiB;
-// For each core. It is a small part of a replica's commit log queue, which clients share. A larger
-// mutation is sent alone.
-constexpr size_t kMaxInFlightBytes = 256_KiB;
-constexpr size_t kMaxInFlightWriteCount = 64;
-constexpr Duration kWriteTimeout = 10s;
-constexpr Duration kRetryDelay = 100ms;
-// How long a write is retried while the replicas are busy, and after any other error.
-constexpr Duration kBusyRetryTimeout = 2min;
-constexpr Duration kFailureRetryTimeout = 5s;
+constexpr size_t kProgressStepBytes = 128_KiB;
 
 struct RestoreTarget {
   std::shared_ptr<const TableSchema> table;
@@ -154,35 +144,6 @@ Task<Result<std::vector<Snapshot>>> load_chain(const std::string& data_directory
   co_return chain;
 }
 
-// Returns either the cells of `partition`, or its tombstones and row markers.
-ByteBuffer select_items(Bytes partition, bool selects_cells) {
-  return transform_partition(
-      parse_partition(partition),
-      {[&](Cell& /*cell*/) { return selects_cells; },
-       [&](Tombstone tombstone) { return selects_cells ? Tombstone() : tombstone; },
-       [&](Liveness marker) { return selects_cells ? Liveness() : marker; }});
-}
-
-bool should_retry(const Error& error, MonotonicTime start_time) {
-  const bool is_busy = error.code == ErrorCode::overloaded ||
-                       error.code == ErrorCode::rate_limited || error.code == ErrorCode::timeout;
-  return get_monotonic_time() - start_time < (is_busy ? kBusyRetryTimeout : kFailureRetryTimeout);
-}
-
-// Repeats `call`, which returns a Task<Result<T>> and needs all replicas.
-template <typename Call>
-std::invoke_result_t<Call> call_replicas_with_retries(Call call) {
-  for (const MonotonicTime start_time = get_monotonic_time();;) {
-    auto result = co_await call();
-    if (result) co_return result;
-    if (!should_retry(result.error(), start_time)) {
-      co_return make_error(result.error().code, "a restore needs all replicas: {}",
-                           result.error().message);
-    }
-    co_await sleep_for(kRetryDelay);
-  }
-}
-
 // An expired cell must not be purged before the versions that it hides arrive from another node's
 // snapshot. Returns the result of PurgeService::suspend_purging().
 Task<Result<WallSeconds>> hold_purging(CoreServices& services, const TableList& tables) {
@@ -225,41 +186,52 @@ Task<Result<>> check_no_deletion_is_purged(Node& node, const RestoreTargets& tar
   co_return Result<>();
 }
 
+// Releases 0.1.0 and 0.2.0 omitted from a snapshot what they purged while they took it, and did not
+// record its end. Another replica's snapshot may then hold data whose tombstone no file has.
+bool may_have_purged_during_snapshot(const RestoreTarget& target) {
+  if (target.source_replication_factor <= 1) return false;
+  const SnapshotOrigin* origin = target.origin;
+  if (origin == nullptr) return true;
+  const auto placement = origin->placements.find(target.source->keyspace);
+  if (origin->is_automatic() || placement == origin->placements.end()) return false;
+  const int64_t age_seconds = get_wall_seconds() - origin->start_microseconds / 1'000'000;
+  return age_seconds > target.source->options.gc_grace_seconds &&
+         std::ranges::any_of(placement->second.ranges, [](const ReplicatedRange& range) {
+           return !range.delivered_time && range.replicas.size() > 1;
+         });
+}
+
+Result<> check_snapshot_kept_deletions(const RestoreTargets& targets) {
+  for (const auto& [source_id, target] : targets) {
+    if (!may_have_purged_during_snapshot(target)) continue;
+    return make_error(
+        ErrorCode::conflict,
+        "nothing was restored: this snapshot of release 0.2.0 or earlier does not record when it "
+        "ended, so it may lack deletions of table {} that were purged meanwhile, and deleted data "
+        "may return; none does if all snapshots of the backup ended within gc_grace_seconds={} of "
+        "the first one's start; confirm that, or accept the risk, with --allow-purged-deletions",
+        format_table_name(*target.source), target.source->options.gc_grace_seconds);
+  }
+  return {};
+}
+
 // Restores data files on the current core.
 class FileRestorer {
  public:
-  FileRestorer(CoreServices& services, const RestoreTargets& targets, WallSeconds min_expiry,
+  FileRestorer(Node& node, const RestoreTargets& targets, WallSeconds min_expiry,
                ProgressCounter& progress)
-      : services_(services), targets_(targets), min_expiry_(min_expiry), progress_(progress) {}
+      : targets_(targets), progress_(progress), partition_restorer_(node, min_expiry) {}
 
   // Restores the calling core's share of the files.
   Task<Result<>> restore_chain(const std::vector<Snapshot>& chain) {
-    CO_RETURN_IF_ERROR(co_await read_chain(chain));
-    if (oversized_ranges_.empty()) co_return size_error_;
-    // Their adjacent tombstones may be in any record of any snapshot.
-    is_extending_ranges_ = true;
-    CO_RETURN_IF_ERROR(co_await read_chain(chain));
-    for (const auto& [partition, ranges] : oversized_ranges_) {
-      const RestoreTarget& target = targets_.at(partition.first);
-      const PartitionKey key{target.table->table_id, compute_token(partition.second),
-                             partition.second};
-      for (const ByteBuffer& mutation : ranges.mutations) {
-        CO_RETURN_IF_ERROR(
-            co_await write_mutation(target, key, ranges.extender.extend_mutation(mutation)));
-      }
-    }
-    co_return size_error_;
+    const Result<> read_status = co_await read_chain(chain);
+    const Result<> write_status = co_await partition_restorer_.wait_for_writes();
+    co_return read_status ? write_status : read_status;
   }
 
   RestoreOmissions get_omissions() const { return omissions_; }
 
  private:
-  // The range tombstones of one partition that were too large for a mutation.
-  struct OversizedRanges {
-    std::vector<ByteBuffer> mutations;
-    RangeExtender extender;
-  };
-
   Task<Result<>> read_chain(const std::vector<Snapshot>& chain) {
     const SnapshotManifest& manifest = chain[0].manifest;
     for (size_t index = get_core_id(); index < manifest.data_file_sizes.size();
@@ -273,166 +245,71 @@ class FileRestorer {
     co_return Result<>();
   }
 
-  // Of a base, it restores only what the index of `chain[0]` lists. The rest has been overwritten
-  // or deleted, possibly by a tombstone that has since been purged.
   Task<Result<>> restore_files(const std::vector<Snapshot>& chain, size_t file_index) {
-    for (const Snapshot& snapshot : chain) {
-      std::optional<SnapshotIndexCursor> index;
-      if (&snapshot != &chain[0]) {
-        CO_ASSIGN_OR_RETURN(index, co_await SnapshotIndexCursor::open(chain[0], file_index));
+    CO_ASSIGN_OR_RETURN(auto reader,
+                        co_await SnapshotChainReader::open(chain, file_index, progress_));
+    std::optional<std::pair<TableId, std::string>> current_key;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(std::optional<SnapshotPart> part, co_await reader.read_next_part());
+      if (!part) co_return co_await partition_restorer_.finish_partition();
+      if (std::pair key(part->table_id, std::move(part->partition.key)); key != current_key) {
+        CO_RETURN_IF_ERROR(co_await partition_restorer_.finish_partition());
+        begin_partition(key.first, key.second);
+        current_key = std::move(key);
       }
-      CO_ASSIGN_OR_RETURN(auto file,
-                          co_await SnapshotFile<SnapshotRecord>::open(snapshot, file_index));
-      while (!file.is_at_end()) {
-        const uint64_t offset = file.get_offset();
-        CO_ASSIGN_OR_RETURN(SnapshotRecord record, co_await file.read_next_record());
-        co_await progress_.add_bytes(file.get_offset() - offset);
-        const auto target = targets_.find(record.table_id);
-        if (target == targets_.end()) continue;
-        convergence::ChunkData partitions = std::move(record.partitions);
-        if (index) {
-          CO_ASSIGN_OR_RETURN(partitions, co_await index->filter_partitions(
-                                              {record.table_id, std::move(partitions)}, true));
-        }
-        CO_RETURN_IF_ERROR(co_await write_partitions(target->second, partitions));
-      }
+      CO_RETURN_IF_ERROR(co_await partition_restorer_.add_part(std::move(part->partition.data)));
     }
-    co_return Result<>();
   }
 
   Task<Result<>> restore_archive(const Snapshot& snapshot, size_t archive_index) {
     const storage::ManifestTable& archive = snapshot.manifest.archives[archive_index];
-    const auto target = targets_.find(archive.id);
-    if (target == targets_.end()) co_return Result<>();
-    convergence::ChunkData chunk;
-    size_t chunk_bytes = 0;
-    const auto write_chunk = [&]() -> Task<Result<>> {
-      co_await progress_.add_bytes(std::exchange(chunk_bytes, 0));
-      const convergence::ChunkData partitions = std::exchange(chunk, {});
-      co_return co_await write_partitions(target->second, partitions);
-    };
-    const auto add_partition = [&](PartitionKey key, Bytes partition) -> Task<Result<>> {
-      chunk.push_back({key.token, std::string(key.bytes), ByteBuffer(partition)});
-      chunk_bytes += key.bytes.size() + partition.size();
-      if (chunk_bytes < kArchiveChunkBytes) co_return Result<>();
-      co_return co_await write_chunk();
+    if (!targets_.contains(archive.id)) co_return Result<>();
+    size_t unreported_bytes = 0;
+    const auto add_part = [&](PartitionKey key, Bytes part, PositionRange range) -> Task<Result<>> {
+      CO_RETURN_IF_ERROR(validate_partition(part));
+      unreported_bytes += key.bytes.size() + part.size();
+      if (unreported_bytes >= kProgressStepBytes) {
+        co_await progress_.add_bytes(std::exchange(unreported_bytes, 0));
+      }
+      if (range.start == kMinPosition) begin_partition(archive.id, key.bytes);
+      CO_RETURN_IF_ERROR(co_await partition_restorer_.add_part(ByteBuffer(part)));
+      if (range.end != kMaxPosition) co_return Result<>();
+      co_return co_await partition_restorer_.finish_partition();
     };
     CO_ASSIGN_OR_RETURN(const bool is_intact,
                         co_await storage::read_table_archive(
-                            archive, snapshot.get_archive_prefix(archive_index), add_partition));
+                            archive, snapshot.get_archive_prefix(archive_index), add_part));
+    partition_restorer_.discard_partition();
     omissions_.has_corrupt_blocks |= !is_intact;
-    co_return co_await write_chunk();
-  }
-
-  Task<Result<>> write_partitions(const RestoreTarget& target,
-                                  const convergence::ChunkData& partitions) {
-    std::vector<Task<Result<>>> writes;
-    for (const convergence::ChunkPartition& partition : partitions) {
-      CO_RETURN_IF_ERROR(validate_partition(partition.data));
-      const PartitionKey key{target.table->table_id, compute_token(partition.key), partition.key};
-      if (target.origin && target.origin->is_foreign_token(target.source->keyspace, key.token)) {
-        continue;
-      }
-      if (!are_legacy_keys_read(target.source->legacy_key_stage) &&
-          normalize_legacy_key(*target.source, partition.key)) {
-        continue;
-      }
-      if (target.origin && !target.includes_damaged_spans &&
-          target.origin->is_damaged_token(target.source->keyspace, key.token,
-                                          target.source_replication_factor)) {
-        omissions_.has_damaged_spans = true;
-        continue;
-      }
-      if (!is_extending_ranges_) {
-        for (ByteBuffer& part : replication::split_partition(partition.data, kMutationBytes)) {
-          writes.push_back(write_mutation(target, key, std::move(part)));
-        }
-      } else if (const auto entry =
-                     oversized_ranges_.find({target.source->table_id, partition.key});
-                 entry != oversized_ranges_.end()) {
-        entry->second.extender.add_part(partition.data);
-      }
-      co_await yield_if_needed();
-    }
-    co_return co_await when_all_succeed(std::move(writes));
-  }
-
-  Task<Result<>> write_mutation(const RestoreTarget& target, PartitionKey key,
-                                ByteBuffer partition) {
-    const Semaphore::Permit permit = co_await in_flight_bytes_.acquire(std::clamp(
-        partition.size(), kMaxInFlightBytes / kMaxInFlightWriteCount, kMaxInFlightBytes));
-    const auto is_too_large = [](const Result<>& result) {
-      return !result && result.error().code == ErrorCode::invalid_argument;
-    };
-    Result<> result = co_await write_with_retries(target, key, partition);
-    if (!is_too_large(result)) co_return result;
-    // A cell may have been written without the marker and the tombstones of its row.
-    for (const bool selects_cells : {false, true}) {
-      const ByteBuffer part = select_items(partition, selects_cells);
-      if (parse_partition(part).is_empty()) continue;
-      result = co_await write_with_retries(target, key, part);
-      if (!is_too_large(result)) {
-        CO_RETURN_IF_ERROR(result);
-      } else if (!is_extending_ranges_ && RangeExtender::can_extend(part)) {
-        oversized_ranges_[{target.source->table_id, std::string(key.bytes)}].mutations.emplace_back(
-            part.view());
-      } else {
-        size_error_ = make_error(
-            ErrorCode::invalid_argument,
-            "all was restored but the data that is too large, such as in table {} at token {}: {}",
-            format_table_name(*target.table), key.token, result.error().message);
-      }
-    }
+    co_await progress_.add_bytes(unreported_bytes);
     co_return Result<>();
   }
 
-  // After one write has failed for good, the waiting ones fail with its error.
-  Task<Result<>> write_with_retries(const RestoreTarget& target, PartitionKey key,
-                                    Bytes partition) {
-    const MonotonicTime start_time = get_monotonic_time();
-    while (status_) {
-      co_await yield_if_needed();
-      const Result<> result = co_await attempt_write(target, key, partition);
-      if (result || result.error().code == ErrorCode::invalid_argument) co_return result;
-      if (should_retry(result.error(), start_time)) {
-        co_await sleep_for(kRetryDelay);
-      } else if (status_) {
-        status_ = check_target_is_unchanged(services_, *target.table);
-        if (status_) status_ = result;
-      }
+  // If the restore omits the partition, its parts are ignored.
+  void begin_partition(TableId source_id, Bytes key) {
+    partition_restorer_.discard_partition();
+    const auto entry = targets_.find(source_id);
+    if (entry == targets_.end()) return;
+    const RestoreTarget& target = entry->second;
+    const Token token = compute_token(key);
+    if (target.origin && target.origin->is_foreign_token(target.source->keyspace, token)) return;
+    if (!are_legacy_keys_read(target.source->legacy_key_stage) &&
+        normalize_legacy_key(*target.source, key)) {
+      return;
     }
-    co_return status_;
+    if (target.origin && !target.includes_damaged_spans &&
+        target.origin->is_damaged_token(target.source->keyspace, token,
+                                        target.source_replication_factor)) {
+      omissions_.has_damaged_spans = true;
+      return;
+    }
+    partition_restorer_.begin_partition(*target.table, target.converter, std::string(key));
   }
 
-  Task<Result<>> attempt_write(const RestoreTarget& target, PartitionKey key, Bytes partition) {
-    const auto replica_map =
-        services_.cluster->get_metadata()->find_replica_map(target.table->keyspace);
-    if (replica_map == nullptr) co_return check_target_is_unchanged(services_, *target.table);
-    const WallSeconds now = get_wall_seconds();
-    const ByteBuffer converted = target.converter.convert_partition(partition, now, min_expiry_);
-    for (const std::string& current_key : list_current_keys(*target.table, key.bytes)) {
-      CO_RETURN_IF_ERROR(co_await services_.coordinator->write(
-          *replica_map, {{key.table_id, compute_token(current_key), current_key}, converted},
-          {.consistency = ConsistencyLevel::all,
-           .deadline = get_monotonic_time() + kWriteTimeout,
-           .creation_time = now}));
-    }
-    co_return Result<>();
-  }
-
-  CoreServices& services_;
   const RestoreTargets& targets_;
-  const WallSeconds min_expiry_;
   ProgressCounter& progress_;
-  Semaphore in_flight_bytes_{kMaxInFlightBytes};
-  Result<> status_;
-  // A mutation that is too large does not keep the others from being written.
-  Result<> size_error_;
+  PartitionRestorer partition_restorer_;
   RestoreOmissions omissions_;
-  // By the snapshot's table id and the partition key.
-  std::map<std::pair<TableId, std::string>, OversizedRanges> oversized_ranges_;
-  // In this second pass, the files only feed the extenders of `oversized_ranges_`.
-  bool is_extending_ranges_ = false;
 };
 
 RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTargets& targets,
@@ -480,6 +357,7 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
   for (const Snapshot& part : chain) CO_RETURN_IF_ERROR(co_await check_data_files(part));
   if (!request.allows_purged_deletions) {
     CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(node, targets, summary.targets));
+    CO_RETURN_IF_ERROR(check_snapshot_kept_deletions(targets));
   }
 
   RestoreLedger& ledger = node.get_restore_ledger();
@@ -489,18 +367,20 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
   ProgressCounter progress(request.report_progress);
   RestoreReceipt receipt = make_receipt(manifest, targets, true);
   co_await ledger.add_earlier_losses(receipt);
-  for (const auto& omissions : co_await run_on_all_cores([&]() -> Task<Result<RestoreOmissions>> {
-         const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
-         FileRestorer restorer(node.get_services(), targets, min_expiry, progress);
-         CO_RETURN_IF_ERROR(co_await restorer.restore_chain(chain));
-         co_return restorer.get_omissions();
-       })) {
+  const auto outcomes = co_await run_on_all_cores([&]() -> Task<Result<RestoreOmissions>> {
+    const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
+    FileRestorer restorer(node, targets, min_expiry, progress);
+    CO_RETURN_IF_ERROR(co_await restorer.restore_chain(chain));
+    co_return restorer.get_omissions();
+  });
+  // A changed table also makes writes fail, with a less specific error.
+  for (const auto& table : summary.targets) {
+    CO_RETURN_IF_ERROR(check_target_is_unchanged(node.get_services(), *table));
+  }
+  for (const Result<RestoreOmissions>& omissions : outcomes) {
     CO_RETURN_IF_ERROR(omissions);
     summary.has_skipped_damaged_spans |= omissions->has_damaged_spans;
     if (omissions->has_corrupt_blocks && receipt.origin) receipt.origin->is_intact = false;
-  }
-  for (const auto& table : summary.targets) {
-    CO_RETURN_IF_ERROR(check_target_is_unchanged(node.get_services(), *table));
   }
   CO_RETURN_IF_ERROR(co_await ledger.record_receipt(std::move(receipt)));
   summary.byte_count = progress.get_byte_count();

@@ -11,6 +11,7 @@
 #include "server/backup/snapshot_format.h"
 #include "server/backup/snapshot_horizons.h"
 #include "server/node.h"
+#include "storage/partition_snapshot.h"
 #include "storage/store.h"
 #include "storage/table_archive.h"
 
@@ -26,6 +27,9 @@ constexpr size_t kRowPartBytes = 64_MiB;
 // background.
 constexpr Duration kQuarantinePollInterval = 50ms;
 constexpr Duration kQuarantineTimeout = 30s;
+// Other readers may have used up the memory budget of partition snapshots.
+constexpr Duration kPartitionSnapshotPollInterval = 50ms;
+constexpr Duration kPartitionSnapshotTimeout = 2min;
 constexpr Duration kPendingSnapshotPollInterval = 100ms;
 constexpr Duration kPendingSnapshotTimeout = 10s;
 // An automatic snapshot waits until the disk has this multiple of its table's size available.
@@ -36,6 +40,72 @@ ByteBuffer remove_dropped_cells(Bytes partition, const CleanupRule& rule) {
   return rule.dropped_columns ? clean_partition(parse_partition(partition), rule)
                               : ByteBuffer(partition);
 }
+
+// Reads a table in chunks. Each partition is in a state that it had at one moment, also if its
+// parts are in several chunks.
+class TableReader {
+ public:
+  TableReader(CoreServices& services, TableId table_id, LostSpanPolicy policy)
+      : services_(services), table_id_(table_id), policy_(policy) {}
+
+  bool is_at_end() const { return !start_; }
+
+  Task<Result<convergence::ChunkData>> read_next_chunk() {
+    convergence::ChunkBounds bounds{.table_id = table_id_, .start = *start_};
+    if (partition_snapshot_ != nullptr) bounds.end = {start_->token, start_->key};
+    CO_ASSIGN_OR_RETURN(convergence::DataChunk chunk, co_await load_intact_chunk(bounds));
+    start_ = chunk.cut ? chunk.cut : bounds.end;
+    if (partition_snapshot_ != nullptr) {
+      if (!chunk.cut) partition_snapshot_.reset();
+    } else if (!chunk.large_partitions.empty() && policy_ == LostSpanPolicy::fail) {
+      // The other policy is for a dropped table, which has no writes. A partition snapshot would
+      // retain its corrupt blocks.
+      const auto& [token, key] = *chunk.large_partitions.begin();
+      std::erase_if(chunk.partitions, [&](const convergence::ChunkPartition& partition) {
+        return std::tie(partition.token, partition.key) >= std::tie(token, key);
+      });
+      start_ = {token, key, std::string(kMinPosition)};
+      CO_ASSIGN_OR_RETURN(partition_snapshot_,
+                          co_await open_partition_snapshot({table_id_, token, key}));
+    }
+    co_return std::move(chunk.partitions);
+  }
+
+ private:
+  Task<Result<convergence::DataChunk>> load_intact_chunk(const convergence::ChunkBounds& bounds) {
+    const MonotonicTime deadline = get_monotonic_time() + kQuarantineTimeout;
+    while (true) {
+      auto chunk =
+          co_await load_chunk(*services_.store, services_.purge_gate->get_frozen_gate(), bounds,
+                              kRecordBytes, policy_, kRowPartBytes, partition_snapshot_.get());
+      if (chunk || chunk.error().code != ErrorCode::corruption || policy_ == LostSpanPolicy::fail ||
+          get_monotonic_time() >= deadline) {
+        co_return chunk;
+      }
+      co_await sleep_for(kQuarantinePollInterval);
+    }
+  }
+
+  Task<Result<std::unique_ptr<storage::PartitionSnapshot>>> open_partition_snapshot(
+      PartitionKey key) {
+    const MonotonicTime deadline = get_monotonic_time() + kPartitionSnapshotTimeout;
+    while (true) {
+      auto snapshot = services_.store->open_partition_snapshot(key);
+      if (snapshot || snapshot.error().code != ErrorCode::overloaded ||
+          get_monotonic_time() >= deadline) {
+        co_return snapshot;
+      }
+      co_await sleep_for(kPartitionSnapshotPollInterval);
+    }
+  }
+
+  CoreServices& services_;
+  const TableId table_id_;
+  const LostSpanPolicy policy_;
+  std::optional<convergence::DataBoundary> start_ = convergence::DataBoundary();
+  // Of the large partition that `start_` is in.
+  std::unique_ptr<storage::PartitionSnapshot> partition_snapshot_;
+};
 
 // Writes the data file and the index file of the current core.
 class CoreSnapshotWriter {
@@ -61,19 +131,6 @@ class CoreSnapshotWriter {
   }
 
  private:
-  Task<Result<convergence::DataChunk>> read_chunk(convergence::ChunkBounds bounds) {
-    const MonotonicTime deadline = get_monotonic_time() + kQuarantineTimeout;
-    while (true) {
-      auto chunk = co_await load_chunk(*services_.store, services_.purge_gate->get_frozen_gate(),
-                                       bounds, kRecordBytes, policy_, kRowPartBytes);
-      if (chunk || chunk.error().code != ErrorCode::corruption || policy_ == LostSpanPolicy::fail ||
-          get_monotonic_time() >= deadline) {
-        co_return chunk;
-      }
-      co_await sleep_for(kQuarantinePollInterval);
-    }
-  }
-
   Task<Result<>> write_table(const TableSchema& table, const SnapshotOrigin& origin) {
     const TableId table_id = table.table_id;
     // The purge gate does not know the columns of a dropped table.
@@ -82,34 +139,30 @@ class CoreSnapshotWriter {
     SnapshotIndexRecord index{table_id};
     SnapshotRecord record{table_id};
     size_t record_bytes = 0;
-    for (std::optional start = convergence::DataBoundary(); start;) {
+    for (TableReader reader(services_, table_id, policy_); !reader.is_at_end();) {
       const uint64_t previous_size = data_file_.get_offset() + index_file_.get_offset();
-      CO_ASSIGN_OR_RETURN(convergence::DataChunk chunk,
-                          co_await read_chunk({.table_id = table_id, .start = *start}));
-      start = std::move(chunk.cut);
-      for (convergence::ChunkPartition& partition : chunk.partitions) {
+      CO_ASSIGN_OR_RETURN(convergence::ChunkData partitions, co_await reader.read_next_chunk());
+      for (convergence::ChunkPartition& partition : partitions) {
+        co_await yield_if_needed();
         if (rule.dropped_columns) partition.data = remove_dropped_cells(partition.data, rule);
-      }
-      std::erase_if(chunk.partitions, [&](const convergence::ChunkPartition& partition) {
-        return parse_partition(partition.data).is_empty() ||
-               origin.is_foreign_token(table.keyspace, partition.token);
-      });
-      for (const convergence::ChunkPartition& partition : chunk.partitions) {
+        if (parse_partition(partition.data).is_empty() ||
+            origin.is_foreign_token(table.keyspace, partition.token)) {
+          continue;
+        }
         index.partition_hashes.emplace_back(partition.token, compute_partition_hash(partition));
-      }
-      if (base_index_) {
-        CO_ASSIGN_OR_RETURN(chunk.partitions, co_await base_index_->filter_partitions(
-                                                  {table_id, std::move(chunk.partitions)}, false));
-      }
-      for (convergence::ChunkPartition& partition : chunk.partitions) {
+        if (base_index_) {
+          CO_ASSIGN_OR_RETURN(const bool is_in_base,
+                              co_await base_index_->check_is_listed(table_id, partition));
+          if (is_in_base) continue;
+        }
         record_bytes += sizeof(Token) + partition.key.size() + partition.data.size();
         record.partitions.push_back(std::move(partition));
       }
-      if (record_bytes >= (start ? kRecordBytes / 4 : 1)) {
+      if (record_bytes >= (reader.is_at_end() ? 1 : kRecordBytes / 4)) {
         CO_RETURN_IF_ERROR(co_await data_file_.append_record(std::exchange(record, {table_id})));
         record_bytes = 0;
       }
-      if (index.partition_hashes.size() >= (start ? kIndexRecordEntryCount : 1)) {
+      if (index.partition_hashes.size() >= (reader.is_at_end() ? 1 : kIndexRecordEntryCount)) {
         CO_RETURN_IF_ERROR(co_await index_file_.append_record(std::exchange(index, {table_id})));
       }
       co_await progress_.add_bytes(data_file_.get_offset() + index_file_.get_offset() -
@@ -287,7 +340,8 @@ Task<Result<uint64_t>> merge_archive(const Snapshot& snapshot, size_t archive_in
     if (table->table_id == archive.id)
       rule.dropped_columns = convergence::list_dropped_columns(*table);
   }
-  const auto add_partition = [&](PartitionKey key, Bytes partition) -> Task<Result<>> {
+  const auto add_partition = [&](PartitionKey key, Bytes partition,
+                                 PositionRange /*range*/) -> Task<Result<>> {
     ByteBuffer data = remove_dropped_cells(partition, rule);
     if (parse_partition(data).is_empty()) co_return Result<>();
     record_bytes += sizeof(Token) + key.bytes.size() + data.size();

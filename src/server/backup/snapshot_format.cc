@@ -206,18 +206,11 @@ Task<Result<>> SnapshotIndexCursor::load_hashes_at(Position position) {
   }
 }
 
-Task<Result<convergence::ChunkData>> SnapshotIndexCursor::filter_partitions(SnapshotRecord record,
-                                                                            bool is_listed) {
-  convergence::ChunkData selected;
-  for (convergence::ChunkPartition& partition : record.partitions) {
-    const Position position(record.table_id, partition.token);
-    if (position_ != position) CO_RETURN_IF_ERROR(co_await load_hashes_at(position));
-    if (hashes_.contains(compute_partition_hash(partition)) == is_listed) {
-      selected.push_back(std::move(partition));
-    }
-    co_await yield_if_needed();
-  }
-  co_return selected;
+Task<Result<bool>> SnapshotIndexCursor::check_is_listed(
+    TableId table_id, const convergence::ChunkPartition& partition) {
+  const Position position(table_id, partition.token);
+  if (position_ != position) CO_RETURN_IF_ERROR(co_await load_hashes_at(position));
+  co_return hashes_.contains(compute_partition_hash(partition));
 }
 
 }  // namespace widecore::server

@@ -111,9 +111,9 @@ class SnapshotIndexCursor {
  public:
   static Task<Result<SnapshotIndexCursor>> open(const Snapshot& snapshot, size_t file_index);
 
-  // Returns the elements of `record.partitions` that are in the index, or with `is_listed` false,
-  // the others. Errors: those of SnapshotFile.
-  Task<Result<convergence::ChunkData>> filter_partitions(SnapshotRecord record, bool is_listed);
+  // Errors: those of SnapshotFile.
+  Task<Result<bool>> check_is_listed(TableId table_id,
+                                     const convergence::ChunkPartition& partition);
 
  private:
   using Position = std::pair<TableId, Token>;

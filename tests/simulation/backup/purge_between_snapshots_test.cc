@@ -27,10 +27,13 @@ Task<Result<>> remove_snapshot_horizons() {
 }
 
 // Copies the snapshot "backup" to "legacy", with the content of format version 1.
-Task<Result<>> copy_snapshot_without_origin() {
+Task<Result<>> copy_snapshot_without_origin(uint32_t replication_factor) {
   CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await load_snapshot("/data", "backup"));
-  const Snapshot copy{"/data/snapshots/legacy",
-                      {snapshot.manifest.schema, snapshot.manifest.data_file_sizes}};
+  Snapshot copy{"/data/snapshots/legacy",
+                {snapshot.manifest.schema, snapshot.manifest.data_file_sizes}};
+  auto keyspace = std::make_shared<KeyspaceSchema>(*copy.manifest.schema.keyspaces.at("ks"));
+  keyspace->replication.replication_factor = replication_factor;
+  copy.manifest.schema.keyspaces["ks"] = std::move(keyspace);
   CO_RETURN_IF_ERROR(co_await create_directories(copy.directory));
   CO_ASSIGN_OR_RETURN(auto input, co_await SnapshotFile<SnapshotRecord>::open(snapshot, 0));
   CO_ASSIGN_OR_RETURN(auto output, co_await SnapshotFile<SnapshotRecord>::create(copy, 0));
@@ -67,7 +70,7 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
   }
   // Updates ks.u during two of its snapshots. An earlier release neither freezes nor records their
   // horizons.
-  void restore_slow_backup(bool is_earlier_release) {
+  void take_slow_backup(bool is_earlier_release) {
     create_table(600, 50'000);
     // The slow snapshots read this table last.
     execute_queries(
@@ -78,7 +81,8 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
     take_snapshot(2);
     int finished_count = 0;
     for (const size_t index : {0, 1}) {
-      cluster_.get_machine(index).get_disk().get_options().max_latency = 100ms;
+      // With a higher latency, the requests of purge rounds time out at random.
+      cluster_.get_machine(index).get_disk().get_options().max_latency = 30ms;
       cluster_.get_client_machine().spawn_task([&, index]() -> Task<> {
         AdminArguments arguments = {{"name", "backup"}};
         EXPECT_OK(co_await call_command(index, "snapshot", arguments));
@@ -121,7 +125,6 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
       }
     }
     execute_queries({"TRUNCATE ks.u"});
-    run_on_all_nodes("restore", {{"name", "backup"}, {"table", "ks.u"}});
   }
 };
 
@@ -209,15 +212,24 @@ TEST_F(PurgeBetweenSnapshotsTest, StatementWithoutItsNullIsNotComplete) {
 }
 
 TEST_F(PurgeBetweenSnapshotsTest, SlowSnapshotsThatStartTogetherKeepTheirTombstones) {
-  ASSERT_NO_FATAL_FAILURE(restore_slow_backup(/*is_earlier_release=*/false));
+  ASSERT_NO_FATAL_FAILURE(take_slow_backup(/*is_earlier_release=*/false));
+  run_on_all_nodes("restore", {{"name", "backup"}, {"table", "ks.u"}});
   EXPECT_THAT(select_rows("SELECT JSON * FROM ks.u"),
               ElementsAre(R"({"k": 1, "a": 2, "b": null, "s": [2]})"));
   EXPECT_EQ(get_command_error(0, "check-restore", {{"table", "ks.u"}}), "");
 }
 
 // The manifest of an earlier release does not record when its snapshot ended.
-TEST_F(PurgeBetweenSnapshotsTest, PurgeDuringASnapshotOfAnEarlierReleaseIsNotComplete) {
-  ASSERT_NO_FATAL_FAILURE(restore_slow_backup(/*is_earlier_release=*/true));
+TEST_F(PurgeBetweenSnapshotsTest, PurgeDuringASnapshotOfAnEarlierReleaseNeedsTheOverride) {
+  ASSERT_NO_FATAL_FAILURE(take_slow_backup(/*is_earlier_release=*/true));
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_THAT(get_command_error(index, "restore", {{"name", "backup"}, {"table", "ks.u"}}),
+                HasSubstr("--allow-purged-deletions"));
+  }
+  EXPECT_THAT(select_rows("SELECT JSON * FROM ks.u"), IsEmpty());
+
+  run_on_all_nodes("restore",
+                   {{"name", "backup"}, {"table", "ks.u"}, {"allow_purged_deletions", "true"}});
   ASSERT_THAT(select_rows("SELECT JSON * FROM ks.u"),
               ElementsAre(R"({"k": 1, "a": 2, "b": 1, "s": [1, 2]})"));
   const std::string error = get_command_error(0, "check-restore", {{"table", "ks.u"}});
@@ -241,7 +253,8 @@ TEST_F(PurgeBetweenSnapshotsTest, BackupOfAnEarlierReleaseIsCompleteWithinTheGra
 TEST_F(PurgeBetweenSnapshotsTest, SnapshotWithoutAnOriginReturnsNoPurgedRow) {
   create_row();
   take_snapshot(0);
-  ASSERT_OK(simulation_.run_task(cluster_.get_machine(0), copy_snapshot_without_origin));
+  ASSERT_OK(simulation_.run_task(cluster_.get_machine(0),
+                                 [] { return copy_snapshot_without_origin(1); }));
   purge_row();
   EXPECT_THAT(get_command_error(0, "restore", {{"name", "legacy"}}),
               HasSubstr("--allow-purged-deletions"));
@@ -251,6 +264,19 @@ TEST_F(PurgeBetweenSnapshotsTest, SnapshotWithoutAnOriginReturnsNoPurgedRow) {
     simulation_.run_for(20s);
     ASSERT_OK(run_command(0, "restore", {{"name", "legacy"}}));
   }
+  EXPECT_THAT(select_rows(kSelectAll), testing::SizeIs(1));
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, ReplicatedSnapshotWithoutAnOriginNeedsTheOverride) {
+  create_row();
+  take_snapshot(0);
+  ASSERT_OK(simulation_.run_task(cluster_.get_machine(0),
+                                 [] { return copy_snapshot_without_origin(3); }));
+  execute_queries({"TRUNCATE ks.t"});
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "legacy"}}),
+              HasSubstr("does not record when it ended"));
+  EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+  ASSERT_OK(run_command(0, "restore", {{"name", "legacy"}, {"allow_purged_deletions", "true"}}));
   EXPECT_THAT(select_rows(kSelectAll), testing::SizeIs(1));
 }
 
