@@ -80,9 +80,10 @@ class PurgeHooks {
   virtual CleanupRule get_cleanup_rule(TableId /*table_id*/, Token /*token*/) const { return {}; }
 
   // Returns the part of a read's result that all replicas must have. A read may omit what is dead
-  // since before CleanupRule::replicated_horizon.
+  // since before CleanupRule::replicated_horizon, also above the timestamp floor.
   ByteBuffer normalize_result(TableId table_id, Token token, Bytes partition) const {
-    const CleanupRule rule = get_cleanup_rule(table_id, token);
+    CleanupRule rule = get_cleanup_rule(table_id, token);
+    rule.timestamp_floor = std::numeric_limits<Timestamp>::max();
     return normalize_partition(
         partition, std::max(rule.replicated_horizon, get_purge_horizon(table_id, token)), rule);
   }

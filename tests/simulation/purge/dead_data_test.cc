@@ -187,6 +187,24 @@ TEST_F(DeadBlockTest, SkippedRowsStillHideOlderVersions) {
   EXPECT_THAT(select_values("a"), IsEmpty());
 }
 
+// The grace period keeps the timestamp floor below the tombstones.
+TEST_F(DeadBlockTest, SkippedTombstonesAboveTheFloorNeedNoRepair) {
+  for (int row = 0; row < 4000;) {
+    std::string batch = "BEGIN UNLOGGED BATCH ";
+    for (int count = 0; count < 250; ++count, ++row) {
+      batch += fmt::format("DELETE FROM t WHERE k = 'a' AND c = {};", row);
+    }
+    write_to_all(batch + "APPLY BATCH");
+  }
+  const std::string tombstones = read_stored_partition(1, "a");
+  expire_rows();
+  for (size_t node = 0; node < kNodeCount; ++node) cluster.evict_cached_rows(node);
+  simulation.run_for(1s);
+  // No read skips a block in which a memtable has entries.
+  store_partition(1, "a", tombstones);
+  expect_no_repairs();
+}
+
 TEST_F(DeadBlockTest, ARebuiltReplicaReceivesTheSkippedRows) {
   insert_expiring_rows(0, 1);
   expire_rows();
