@@ -49,7 +49,33 @@ counts its tombstones as garbage, is rewritten for that reason, and then has the
 - With the defaults they stay for up to about 2.3 days longer (calculated): a day between raises, and a bucket of an eighth of their age.
   The keys in a `DELETE` can be erased that much later.
 - A backfill that is older than a purged deletion of *any* key of its table is refused. So are version numbers used as timestamps, unless the table keeps its tombstones.
-- Tombstones that were purged before the upgrade, or before the snapshot from which a new table was restored, have left no floor.
+
+## Tombstones that were purged elsewhere
+
+The first version left no floor for what 0.3.0 had purged, nor for what a snapshot omits. A late write revived the row in both cases; a test with the released binary showed it.
+A snapshot of this release has the floors in its schema, so a restore copies them. For earlier releases only a bound is known. These were compared by reasoning:
+
+| Floor of a table from an earlier release | Result |
+|---|---|
+| `max_write_age_seconds` before the upgrade | Unsafe with a shorter `gc_grace_seconds`: a deletion from an hour ago is already purged |
+| The time of the upgrade | Safe and the simplest, but every table refuses a refresh with midnight's timestamp on that day |
+| None if the table's first write is recent | The first-write times of 0.3.0 are not trusted: the upgrade sets them to 0 |
+| None for timestamps that are not Unix microseconds | A purged deletion with version 100 no longer hides version 99 |
+| The highest horizon at which any node may have purged, plus the 72 hours by which a timestamp may lead | Chosen. It includes the horizons from before a raise of `gc_grace_seconds`, and the times of restores |
+
+The estimate is kept apart from the exact floor. It lets nothing be purged, so the operator can disable it at any time, and must for a table with version numbers.
+A new table option could be set only after the upgrade, when that table's writes already fail. The switch is therefore an entry of `tombstone_gc`, which 0.3.0 stores without a check.
+
+A node purges by the old rule until it has applied feature level 5, so the estimate is a second log entry, made from the answers of all nodes. Between the two, coordinators refuse old timestamps.
+
+The estimate is capped at one margin before the present, or a table with `gc_grace_seconds = 0` would refuse every write for three days. A deletion that was dated after
+the upgrade, and that 0.3.0 had already purged, therefore does not hide later writes with a lower timestamp. It did not in 0.3.0 either.
+
+## The tombstones of moved keys
+
+`LegacyKeyMover` deleted a moved partition with a timestamp 72 hours ahead. No client writes that key again, so it hid nothing by mistake. But its purge raised the floor of a table
+whose user had never deleted, and a table with version numbers would have refused all writes from 13 days after the upgrade. The tombstone now has a reserved timestamp, which needs and raises no floor.
+Never purging it would have been simpler, but would have kept the key of an erased user for ever.
 
 ## A late write below an expired cell
 
@@ -63,4 +89,4 @@ A record that was only on a superseded disk was applied if a round had passed it
 and a change of the option in mid-replay dropped the rest of a batch. A round passes a batch only if it is complete or has not begun, so every passed record is now dropped.
 An earlier attempt failed because rounds of 0.1.0 also pass batches that have begun. Such peers are no longer supported, and a cluster of 0.1.0 must complete its batches before it is stopped.
 
-**Tests.** `TimestampFloorTest.*`, `DeletionFloorTest.*`, `BatchPurgeTest.*` and `test_write_below_a_purged_deletion_is_refused`.
+**Tests.** `TimestampFloorTest.*`, `DeletionFloorTest.*`, `LoweredWriteAgeTest.*`, `InheritedFloorTest.*`, `BatchPurgeTest.*`, `test_estimated_floors.py` and `test_write_below_a_purged_deletion_is_refused`.

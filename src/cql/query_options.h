@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "model/timestamp_floors.h"
 #include "runtime/clock.h"
 
 namespace widecore::cql {
@@ -16,7 +17,7 @@ struct QueryOptions {
   Duration write_timeout = 2s;
   Duration scan_timeout = 10s;
   // A write whose timestamp is further ahead of the coordinator's clock is refused.
-  Duration max_timestamp_lead = 72h;
+  Duration max_timestamp_lead = kMaxTimestampLead;
   // See PurgeOptions::margin.
   Duration purge_margin = 5min;
   // A page ends at this size.

@@ -11,6 +11,14 @@
 // and do not yield: pass blocks of bounded size.
 namespace widecore {
 
+// The timestamp of a tombstone whose key no client can write any more. It covers all data of the
+// key, and it neither needs nor raises a timestamp floor.
+inline constexpr Timestamp kRetiredKeyTimestamp = std::numeric_limits<Timestamp>::max() - 1;
+
+inline bool is_purge_allowed_by_floor(Timestamp tombstone_timestamp, Timestamp floor) {
+  return tombstone_timestamp <= floor || tombstone_timestamp == kRetiredKeyTimestamp;
+}
+
 // What a merge omits, together with what that covers. The default omits nothing.
 struct PurgeBound {
   // Tombstones must have been deleted, and cells and row markers have expired, before this time.
@@ -19,7 +27,8 @@ struct PurgeBound {
   Timestamp timestamp_floor = std::numeric_limits<Timestamp>::max();
 
   bool includes_tombstone(Tombstone tombstone) const {
-    return tombstone.deletion_time < time && tombstone.timestamp <= timestamp_floor;
+    return tombstone.deletion_time < time &&
+           is_purge_allowed_by_floor(tombstone.timestamp, timestamp_floor);
   }
 };
 

@@ -33,7 +33,7 @@ constexpr IgnoredOption kIgnoredOptions[] = {
     {"read_repair_chance", TypeKind::float64},
     {"speculative_retry", TypeKind::text},
     {"tablets", TypeKind::map},
-    {"tombstone_gc", TypeKind::map},
+    {kTombstoneGcOption, TypeKind::map},
 };
 
 std::string convert_to_lower_case(std::string text) {
@@ -146,6 +146,14 @@ int32_t get_max_write_age_seconds(const TableOptions& options) {
   const auto option = options.ignored_options.find(kMaxWriteAgeOption);
   if (option == options.ignored_options.end()) return kDefaultMaxWriteAgeSeconds;
   return parse_option_number<int32_t>(std::get<std::string>(option->second)).value();
+}
+
+bool ignores_estimated_floor(const TableOptions& options) {
+  const auto option = options.ignored_options.find(kTombstoneGcOption);
+  if (option == options.ignored_options.end()) return false;
+  const auto& entries = std::get<NameMap<std::string>>(option->second);
+  const auto entry = entries.find(kIgnoreEstimatedFloorKey);
+  return entry != entries.end() && convert_to_lower_case(entry->second) == "true";
 }
 
 Result<void> apply_table_options(TableOptions& options, const NameMap<OptionValue>& values) {

@@ -12,6 +12,8 @@ namespace widecore {
 
 constexpr int32_t kMaxTtlSeconds = 20 * 365 * 24 * 3600;
 inline constexpr std::string_view kMaxWriteAgeOption = "max_write_age_seconds";
+inline constexpr std::string_view kTombstoneGcOption = "tombstone_gc";
+inline constexpr std::string_view kIgnoreEstimatedFloorKey = "ignore_estimated_floor";
 
 // A table option of Cassandra or ScyllaDB that is stored in TableOptions::ignored_options.
 struct IgnoredOption {
@@ -45,5 +47,8 @@ std::optional<Number> parse_option_number(std::string_view text) {
 bool allows_auto_snapshot(const TableOptions& options);
 // The table's timestamp floor is at least this old. The option is stored in the same way.
 int32_t get_max_write_age_seconds(const TableOptions& options);
+// Whether tombstone_gc has the entry 'ignore_estimated_floor': true. Earlier releases store any
+// entry of that option, so this one can be set before an upgrade.
+bool ignores_estimated_floor(const TableOptions& options);
 
 }  // namespace widecore

@@ -1,8 +1,8 @@
 #include "server/legacy_key_mover.h"
 
 #include "cluster/cluster_service.h"
-#include "cql/query_options.h"
 #include "model/features.h"
+#include "model/merge.h"
 #include "model/partition_writer.h"
 #include "replication/coordinator.h"
 #include "replication/messages/repair_mutation.h"
@@ -63,10 +63,8 @@ class TableClient {
   }
 
   Task<Result<>> delete_partition(Bytes key) {
-    const Timestamp timestamp =
-        get_wall_microseconds() + to_microseconds(cql::QueryOptions().max_timestamp_lead);
     ByteBuffer partition;
-    append_header(partition, {Tombstone{timestamp, get_wall_seconds()}});
+    append_header(partition, {Tombstone{kRetiredKeyTimestamp, get_wall_seconds()}});
     return write_partition(key, std::move(partition));
   }
 

@@ -71,6 +71,14 @@ void apply_command(MetadataState& state, const AdmissionCommand& command) {
       confirmed->second > state.schema->feature_level) {
     auto schema = std::make_shared<Schema>(*state.schema);
     schema->feature_level = confirmed->second;
+    if (is_feature_enabled(*schema, Feature::timestamp_floors) &&
+        !is_feature_enabled(*state.schema, Feature::timestamp_floors)) {
+      auto floors = std::make_shared<TimestampFloors>();
+      floors->start_estimation(
+          {.table_id_limit = schema->next_table_id,
+           .has_former_horizons = is_feature_enabled(*state.schema, Feature::first_write_times)});
+      schema->timestamp_floors = std::move(floors);
+    }
     if (is_feature_enabled(*schema, Feature::log_history) && state.history.segments.empty()) {
       state.start_history();
     }

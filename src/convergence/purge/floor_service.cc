@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kMinInterval = 1s;
+// Writes with old timestamps are refused while an estimation is pending.
+constexpr Duration kEstimationInterval = 100ms;
 // Each raise is a schema change, so a floor rises at most this often in max_write_age_seconds.
 constexpr int32_t kRaisesPerWriteAge = 10;
 // Far more versions than can be committed in the two margins until a round confirms one.
@@ -65,6 +67,16 @@ Task<NeededFloors> list_needed_floors(const PurgeCore& core, WallSeconds purge_t
   co_return floors;
 }
 
+// Returns a time before which all tombstones were written that the node has purged from `table`,
+// or that a snapshot which was restored into it has omitted.
+WallSeconds find_purged_horizon(const PurgeState& state, const TableSchema& table,
+                                const FloorEstimation& estimation) {
+  const TableId id = table.table_id;
+  const WallSeconds grace = estimation.has_former_horizons ? table.options.gc_grace_seconds : 0;
+  return std::max({state.get_max_purge_horizon(id, grace), state.get_former_horizon(id),
+                   state.get_hold_time(id)});
+}
+
 }  // namespace
 
 Task<> FloorService::start_service() {
@@ -72,6 +84,10 @@ Task<> FloorService::start_service() {
   spawn(SchedulingClass::system, confirm_loaded_floors());
   rpc_.register_call_handler<NeededFloorsRequest>(
       [this](rpc::Endpoint /*source*/, NeededFloorsRequest) { return collect_needed_floors(); });
+  rpc_.register_call_handler<EstimatedFloorsRequest>(
+      [this](rpc::Endpoint /*source*/, EstimatedFloorsRequest request) {
+        return estimate_local_floors(request);
+      });
   cores_[0].cluster->add_metadata_listener([this](const auto& old_metadata, const auto& metadata) {
     if (old_metadata.get_schema().timestamp_floors->get_version() !=
         metadata.get_schema().timestamp_floors->get_version()) {
@@ -80,6 +96,7 @@ Task<> FloorService::start_service() {
   });
   spawn(SchedulingClass::system, record_installation());
   spawn(SchedulingClass::system, run_schedule());
+  spawn(SchedulingClass::system, run_estimation());
 }
 
 Task<> FloorService::confirm_loaded_floors() {
@@ -176,6 +193,72 @@ Task<> FloorService::run_schedule() {
       log_info("the timestamp floors were not raised: {}", status.error().message);
     }
   }
+}
+
+Task<> FloorService::run_estimation() {
+  cluster::ClusterService& cluster = *cores_[0].cluster;
+  while (!is_feature_enabled(cluster.get_metadata()->get_schema(), Feature::timestamp_floors)) {
+    co_await sleep_for(kEstimationInterval);
+  }
+  while (cluster.get_metadata()->get_schema().timestamp_floors->get_pending_estimation()) {
+    const cluster::ConsensusStatus consensus = co_await cluster.get_consensus_status();
+    if (consensus.leader == cluster.get_metadata()->get_local_node_id()) {
+      if (const Result<> status = co_await commit_estimated_floors(); !status) {
+        log_info("the timestamp floors were not estimated: {}", status.error().message);
+        co_await sleep_for(kMinInterval);
+      }
+    }
+    co_await sleep_for(kEstimationInterval);
+  }
+}
+
+Task<Result<>> FloorService::commit_estimated_floors() {
+  cluster::ClusterService& cluster = *cores_[0].cluster;
+  const auto metadata = cluster.get_metadata();
+  const EstimatedFloorsRequest request{metadata->get_epoch()};
+  std::vector<Task<Result<NeededFloors>>> calls;
+  for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+    if (!node.is_participant()) continue;
+    calls.push_back(
+        node.id == metadata->get_local_node_id()
+            ? estimate_local_floors(request)
+            : rpc_.call(node.get_endpoint(), request, get_monotonic_time() + kCallTimeout));
+  }
+  FloorChange change{.completes_estimation = true};
+  for (const Result<NeededFloors>& floors : co_await when_all(std::move(calls))) {
+    CO_RETURN_IF_ERROR(floors);
+    for (const auto& [id, floor] : *floors) raise_floor(change.estimated_floors, id, floor);
+    co_await yield_if_needed();
+  }
+  co_return co_await cluster.change_schema(change);
+}
+
+Task<Result<NeededFloors>> FloorService::estimate_local_floors(EstimatedFloorsRequest request) {
+  const MonotonicTime deadline = get_monotonic_time() + kCallTimeout;
+  const auto have_epoch = co_await run_on_all_cores(
+      [&] { return cores_[get_core_id()].cluster->wait_for_epoch(request.epoch, deadline); });
+  if (std::ranges::count(have_epoch, false) != 0 || !cores_[0].gate->is_state_known()) {
+    co_return make_error(ErrorCode::not_ready,
+                         "the node lacks its purge state or the metadata of epoch {}",
+                         request.epoch);
+  }
+  const std::shared_ptr<const Schema> schema = cores_[0].cluster->get_metadata()->share_schema();
+  const std::optional<FloorEstimation>& estimation =
+      schema->timestamp_floors->get_pending_estimation();
+  NeededFloors floors;
+  if (!estimation) co_return floors;
+  const WallSeconds max_time = clock_.get_median_seconds() - margin_ / 1s;
+  for (const auto& [keyspace_name, keyspace] : schema->keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (table->table_id >= estimation->table_id_limit || !uses_timestamp_floor(*schema, *table)) {
+        continue;
+      }
+      floors[table->table_id] = estimate_floor(
+          find_purged_horizon(cores_[0].gate->get_state(), *table, *estimation), max_time);
+      co_await yield_if_needed();
+    }
+  }
+  co_return floors;
 }
 
 }  // namespace widecore::convergence

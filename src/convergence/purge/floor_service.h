@@ -17,9 +17,9 @@ namespace widecore::convergence {
 
 struct PurgeCore;
 
-// Raises the timestamp floors to the tombstones that await their purge, and records when this node
-// installed each version of the floors; see docs/manual/purging.md. One instance per node, used on
-// core 0.
+// Raises the timestamp floors to the tombstones that await their purge, estimates floors after an
+// upgrade, and records when this node installed each version of the floors; see
+// docs/manual/purging.md. One instance per node, used on core 0.
 class FloorService {
  public:
   // `cores` is indexed by core id, and must outlive the service. `margin` is PurgeOptions::margin.
@@ -45,6 +45,9 @@ class FloorService {
   Task<> record_installation();
   Task<Result<NeededFloors>> collect_needed_floors();
   Task<> run_schedule();
+  Task<> run_estimation();
+  Task<Result<>> commit_estimated_floors();
+  Task<Result<NeededFloors>> estimate_local_floors(EstimatedFloorsRequest request);
 
   rpc::RpcService& rpc_;
   cluster::ClockService& clock_;

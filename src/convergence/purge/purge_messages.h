@@ -93,4 +93,14 @@ struct NeededFloorsRequest {
   WIDECORE_FIELDS()
 };
 
+// Returns the estimated floors that cover all that the node has purged. The node first applies the
+// metadata of `epoch`, after which it purges nothing without a floor.
+struct EstimatedFloorsRequest {
+  static constexpr rpc::Verb kVerb{151, rpc::Lane::bulk, SchedulingClass::system};
+  using Response = NeededFloors;
+
+  uint64_t epoch = 0;
+  WIDECORE_FIELDS(epoch)
+};
+
 }  // namespace widecore::convergence

@@ -148,8 +148,11 @@ Result<std::optional<ReplicationSettings>> parse_keyspace_options(
 Result<> check_table_options(const NameMap<OptionValue>& options, Warnings& warnings) {
   std::vector<std::string> names;
   for (const auto& [name, value] : options) {
-    if (is_option_without_effect(name)) names.push_back(name);
     const auto* entries = std::get_if<NameMap<std::string>>(&value);
+    if (name == kTombstoneGcOption && entries && entries->contains(kIgnoreEstimatedFloorKey)) {
+      continue;
+    }
+    if (is_option_without_effect(name)) names.push_back(name);
     if (name != kCompressionOption || entries == nullptr) continue;
     ASSIGN_OR_RETURN(const CompressionOption option, parse_compression_option(*entries));
     for (const std::string& key : option.ignored_keys)

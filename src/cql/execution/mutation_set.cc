@@ -12,6 +12,7 @@
 #include "replication/messages/stale_write.h"
 #include "replication/routing/quorum.h"
 #include "runtime/synchronization.h"
+#include "runtime/unix_time.h"
 #include "storage/data_item.h"
 
 namespace widecore::cql {
@@ -28,6 +29,38 @@ constexpr size_t kMutationOverheadBytes = 64;
 
 const TimestampFloors& get_floors(const ExecutionServices& services) {
   return *services.cluster.get_metadata()->get_schema().timestamp_floors;
+}
+
+// `min_timestamp` is a lower bound of the timestamps in `partition`.
+Result<> check_timestamp_floor(const ExecutionServices& services, const TableSchema& table,
+                               Bytes partition, Timestamp min_timestamp) {
+  const TimestampFloors& floors = get_floors(services);
+  const Timestamp floor = floors.get_write_floor(table);
+  const Timestamp max_pending_floor =
+      floors.is_estimate_pending(table.table_id) && !ignores_estimated_floor(table.options)
+          ? get_wall_microseconds() - to_microseconds(services.options.purge_margin)
+          : kMissingTimestamp;
+  if (min_timestamp > std::max(floor, max_pending_floor)) return {};
+  const Timestamp timestamp = storage::find_min_value_timestamp(partition);
+  if (timestamp <= floors.get_floor(table.table_id)) {
+    return make_invalid_error(
+        "timestamp {} is not above the timestamp floor {} of table {}.{}, so the write could "
+        "revive purged rows; use a later timestamp, or raise max_write_age_seconds={} before the "
+        "next such write becomes that old",
+        timestamp, floor, table.keyspace, table.name, get_max_write_age_seconds(table.options));
+  }
+  if (timestamp <= floor) {
+    return make_invalid_error(
+        "timestamp {} is not above the estimated timestamp floor {} of table {}.{}, so the write "
+        "could revive rows that a release before 0.4.0 has purged; use a later timestamp, or, if "
+        "the table had no such deletions, set {} = {{'{}': true}}",
+        timestamp, floor, table.keyspace, table.name, kTombstoneGcOption, kIgnoreEstimatedFloorKey);
+  }
+  if (timestamp > max_pending_floor) return {};
+  return make_error(ErrorCode::unavailable,
+                    "timestamp {} is older than purge_margin_s, and the upgrade needs all nodes to "
+                    "estimate the timestamp floor of table {}.{}",
+                    timestamp, table.keyspace, table.name);
 }
 
 bool is_stale(const Result<>& status) {
@@ -122,16 +155,8 @@ bool MutationSet::order_key_forms() {
 Task<Result<>> MutationSet::check_timestamp_floors() const {
   for (const TableMutation& pending : mutations_) {
     co_await yield_if_needed();
-    const TableSchema& table = *pending.table;
-    const Timestamp floor = get_floors(services_).get_floor(table.table_id);
-    if (min_timestamp_ > floor) continue;
-    const Timestamp timestamp = storage::find_min_value_timestamp(pending.mutation.partition);
-    if (timestamp > floor) continue;
-    co_return make_invalid_error(
-        "timestamp {} is not above the timestamp floor {} of table {}.{}, so the write could "
-        "revive purged rows; use a later timestamp, or raise max_write_age_seconds={} before the "
-        "next such write becomes that old",
-        timestamp, floor, table.keyspace, table.name, get_max_write_age_seconds(table.options));
+    CO_RETURN_IF_ERROR(check_timestamp_floor(services_, *pending.table, pending.mutation.partition,
+                                             min_timestamp_));
   }
   co_return Result<>();
 }
@@ -152,8 +177,10 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
   }
   while (true) {
     Result<> status;
-    if (min_timestamp_ <= get_floors(services_).get_max_floor()) [[unlikely]]
+    if (const TimestampFloors& floors = get_floors(services_);
+        min_timestamp_ <= floors.get_max_floor() || floors.get_pending_estimation()) [[unlikely]] {
       status = co_await check_timestamp_floors();
+    }
     if (status) [[likely]] {
       status = co_await (operation_ == OperationKind::batch_log ? write_logged_batch()
                          : mutations_.size() == 1 ? write_mutation(mutations_[0], options_, trace_)

@@ -56,8 +56,8 @@ void RequestGate::record_changes(const cluster::ClusterMetadata& previous,
   for (const auto& [keyspace_name, keyspace] : new_schema.keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
       // Only coordinators check the timestamp floor.
-      const bool has_new_floor = old_schema.timestamp_floors->get_floor(table->table_id) !=
-                                 new_schema.timestamp_floors->get_floor(table->table_id);
+      const bool has_new_floor = old_schema.timestamp_floors->get_write_floor(*table) !=
+                                 new_schema.timestamp_floors->get_write_floor(*table);
       if (!has_new_floor && classify_changes_since(old_schema, *table) == TableChange::none)
         continue;
       last_change_epoch_ = table_change_epochs_[table->table_id] = current.get_epoch();

@@ -133,6 +133,10 @@ Task<NodeHealth> assess_local_health(Node& node) {
   if (std::optional<std::string> progress = node.get_legacy_key_mover().describe_progress()) {
     health.problems.push_back(std::move(*progress));
   }
+  if (cluster.get_metadata()->get_schema().timestamp_floors->get_pending_estimation()) {
+    health.problems.emplace_back(
+        "refuses old timestamps until all nodes are up, and the upgrade has estimated the floors");
+  }
   if (const std::optional<NodeId> witness = node.get_dropped_tables().find_awaited_witness()) {
     health.problems.push_back(fmt::format(
         "completes the snapshot of a dropped table once {} has checked its disk or is removed",

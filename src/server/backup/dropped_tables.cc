@@ -56,10 +56,12 @@ std::shared_ptr<const TableSchema> remove_dropped_columns(std::shared_ptr<const 
   return result;
 }
 
-DroppedTable describe_dropped_table(const KeyspaceSchema& keyspace,
+DroppedTable describe_dropped_table(const Schema& last_schema, const KeyspaceSchema& keyspace,
                                     const std::shared_ptr<const TableSchema>& table,
                                     WallSeconds drop_time) {
-  Schema schema;
+  Schema schema{.feature_level = last_schema.feature_level,
+                .timestamp_floors = std::make_shared<TimestampFloors>(
+                    last_schema.timestamp_floors->select_table(table->table_id))};
   schema.keyspaces[keyspace.name] = std::make_shared<KeyspaceSchema>(KeyspaceSchema{
       keyspace.name, keyspace.replication, {{table->name, table}}, keyspace.user_types});
   return {table->table_id,
@@ -171,8 +173,8 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
   for (const auto& [keyspace_name, keyspace] : state_.schema.keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
       if (!needs_snapshot(*table)) continue;
-      state_.tables.push_back(
-          describe_dropped_table(*keyspace, remove_dropped_columns(table, schema), drop_time));
+      state_.tables.push_back(describe_dropped_table(
+          state_.schema, *keyspace, remove_dropped_columns(table, schema), drop_time));
       state_.tables.back().intact_placement_epoch = intact_epoch;
       // Until the service has started, the verification may have been of a schema without the
       // table.
@@ -186,7 +188,10 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
       has_new_tables_.set();
     }
   }
-  state_.schema = {.keyspaces = schema.keyspaces, .next_table_id = schema.next_table_id};
+  state_.schema = {.keyspaces = schema.keyspaces,
+                   .next_table_id = schema.next_table_id,
+                   .feature_level = schema.feature_level,
+                   .timestamp_floors = schema.timestamp_floors};
   has_unpublished_change_.set();
 }
 

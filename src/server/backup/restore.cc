@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
+#include "model/features.h"
 #include "model/legacy_keys.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
@@ -9,6 +10,7 @@
 #include "server/backup/partition_restorer.h"
 #include "server/backup/replica_retries.h"
 #include "server/backup/restore_ledger.h"
+#include "server/backup/restored_floors.h"
 #include "server/backup/snapshot_format.h"
 #include "server/backup/snapshot_horizons.h"
 #include "server/backup/snapshot_reader.h"
@@ -151,6 +153,27 @@ Task<Result<WallSeconds>> hold_purging(CoreServices& services, const TableList& 
   for (const auto& table : tables) table_ids.push_back(table->table_id);
   co_return co_await call_replicas_with_retries(
       [&] { return services.purge->suspend_purging(table_ids); });
+}
+
+// Call it after hold_purging(): if the cluster has no floors yet, its upgrade estimates them from
+// the holds.
+Task<Result<>> raise_timestamp_floors(CoreServices& services, const SnapshotManifest& manifest,
+                                      const RestoreTargets& targets, Duration purge_margin) {
+  const auto metadata = services.cluster->get_metadata();
+  if (!is_feature_enabled(metadata->get_schema(), Feature::timestamp_floors)) co_return Result<>();
+  const WallSeconds max_time = services.purge->get_clock().get_median_seconds() - purge_margin / 1s;
+  const bool is_same_cluster = manifest.origin && is_from_this_cluster(manifest, *metadata);
+  FloorChange change;
+  for (const auto& [source_id, target] : targets) {
+    // The floors of the snapshot's own table cover all that it has purged.
+    if (is_same_cluster && source_id == target.table->table_id) continue;
+    add_restored_floors(manifest, *target.source, metadata->get_schema(), target.table->table_id,
+                        max_time, change);
+    co_await yield_if_needed();
+  }
+  if (change.raised_floors.empty() && change.estimated_floors.empty()) co_return Result<>();
+  co_return co_await call_replicas_with_retries(
+      [&] { return services.cluster->change_schema(change); });
 }
 
 // A snapshot of format version 1 may have any range, and may lack a deletion of any age.
@@ -364,6 +387,8 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
   CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));
   CO_ASSIGN_OR_RETURN(const WallSeconds min_expiry,
                       co_await hold_purging(node.get_services(), summary.targets));
+  CO_RETURN_IF_ERROR(co_await raise_timestamp_floors(node.get_services(), manifest, targets,
+                                                     node.get_configuration().purge_margin_s));
   ProgressCounter progress(request.report_progress);
   RestoreReceipt receipt = make_receipt(manifest, targets, true);
   co_await ledger.add_earlier_losses(receipt);

@@ -5,6 +5,7 @@
 #include "convergence/purge/purge_gate.h"
 #include "convergence/recovery/recovery_service.h"
 #include "cql/system/describe.h"
+#include "model/features.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
 #include "server/backup/dropped_tables.h"
@@ -525,6 +526,11 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
   Result<> result = co_await write_content_files(node, snapshot, base ? &*base : nullptr,
                                                  LostSpanPolicy::fail, progress);
   co_await run_on_all_cores([&] { node.get_services().purge_gate->unfreeze_horizons(); });
+  // Compaction may have used floors that were raised during the snapshot.
+  if (is_feature_enabled(manifest.schema, Feature::timestamp_floors)) {
+    const Schema& schema = node.get_services().cluster->get_metadata()->get_schema();
+    manifest.schema.timestamp_floors = schema.timestamp_floors;
+  }
   if (result) result = co_await check_data_was_stable(node, *metadata, loss_count, manifest.schema);
   if (result) result = co_await write_snapshot_manifest(snapshot);
   CO_RETURN_IF_ERROR(co_await remove_if_failed(std::move(result), directory));

@@ -53,7 +53,10 @@ PurgeBound Purger::find_purge_bound(std::span<const PartitionView> parts) {
   for (const PartitionView& part : parts) {
     visit_items(part, [&](DataItem item) {
       if (item.purge_time == 0 || item.purge_time >= bound) return;
-      if (item.is_tombstone && item.timestamp > cleanup_rule_.timestamp_floor) return;
+      if (item.is_tombstone &&
+          !is_purge_allowed_by_floor(item.timestamp, cleanup_rule_.timestamp_floor)) {
+        return;
+      }
       if (!outside_timestamp) outside_timestamp = find_outside_min_timestamp();
       min_time = std::min(min_time, item.purge_time);
       if (item.timestamp >= *outside_timestamp) bound = item.purge_time;

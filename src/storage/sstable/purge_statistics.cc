@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "model/merge.h"
+
 namespace widecore::storage {
 
 uint64_t PurgeStatistics::estimate_garbage(WallSeconds horizon, Timestamp timestamp_floor) const {
@@ -58,7 +60,7 @@ ItemBounds PurgeStatisticsBuilder::add_data(const PartitionView& data) {
     bounds.max_purge_time = std::max(
         bounds.max_purge_time, item.purge_time == 0 ? PurgeStatistics::kNever : item.purge_time);
     if (item.column_id) add_to_column(*item.column_id, item.size);
-    if (item.is_tombstone) return add_tombstone(item);
+    if (item.is_tombstone && item.timestamp != kRetiredKeyTimestamp) return add_tombstone(item);
     if (item.purge_time != purge_time) {
       add_to_buckets(std::exchange(purge_time, item.purge_time), std::exchange(size, 0),
                      std::exchange(value_size, 0));

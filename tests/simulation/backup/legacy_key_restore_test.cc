@@ -6,6 +6,7 @@
 #include "runtime/unix_time.h"
 #include "server/legacy_key_mover.h"
 #include "simulation/backup/backup_fixture.h"
+#include "storage/store.h"
 
 namespace widecore::server {
 namespace {
@@ -78,6 +79,29 @@ TEST_F(LegacyKeyRestoreTest, TombstoneOfAMovedPartitionDeletesNoRestoredRow) {
   run_on_all_nodes("snapshot", {{"name", "backup"}});
   restore_into_other_table();
   EXPECT_THAT(select_rows("SELECT JSON v FROM ks.other"), ElementsAre(kRow));
+}
+
+TEST_F(LegacyKeyRestoreTest, TombstoneOfAMovedPartitionIsPurgedAndRaisesNoFloor) {
+  execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 0 AND max_write_age_seconds = 0"});
+  start_mover();
+  ASSERT_TRUE(wait_for_stage(LegacyKeyStage::deleted));
+  for (const size_t index : {0, 1, 2}) {
+    cluster_.get_machine(index).set_clock_skew(kMaxTimestampLead + 1h);
+  }
+  simulation_.run_for(10s);
+  run_on_all_nodes("confirm-clock");
+  for (int pass = 0; pass < 3; ++pass) {
+    simulation_.run_for(30s);
+    run_on_all_nodes("compact");
+  }
+  const ReadCommand command{.key = {get_table().table_id, compute_token(kLegacyKey), kLegacyKey}};
+  ReadResult result;
+  ASSERT_OK(simulation_.run_task(cluster_.get_machine(0), [&] {
+    return cluster_.get_first_core(0).store->read_partition(command, result);
+  }));
+  EXPECT_TRUE(parse_partition(result.partition).is_empty());
+  execute_queries({"INSERT INTO ks.t (k, v) VALUES ((2, 2), 8) USING TIMESTAMP 1"});
+  EXPECT_THAT(select_rows("SELECT JSON v FROM ks.t WHERE k = (null, 1)"), ElementsAre(kRow));
 }
 
 TEST_F(LegacyKeyRestoreTest, BackupThatSpansTheMoveIsIncomplete) {

@@ -221,6 +221,43 @@ TEST_F(TimestampFloorTest, ReplicaWithADiskFromBeforeTheRaiseStoresNoLateWrite) 
   EXPECT_THAT(select_values("b"), ElementsAre("value"));
 }
 
+// The parameters are whether the position file survives, and whether node 1 stays reachable.
+class LoweredWriteAgeTest : public TimestampFloorTest,
+                            public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(LoweredWriteAgeTest, ReplicaWithADiskFromBeforeTheChangeStoresNoLateWrite) {
+  const auto [keeps_position_file, reaches_peer] = GetParam();
+  write_to_all("ALTER TABLE t WITH max_write_age_seconds = 864000");
+  SimulatedMachine& machine = cluster.get_machine(2);
+  simulation.run_for(5s);
+  const SimulatedDisk::Snapshot old_disk = machine.get_disk().take_snapshot();
+  write_to_all("ALTER TABLE t WITH max_write_age_seconds = 0");
+  delete_partition(start_time_);
+  ASSERT_TRUE(try_purge());
+  keeps_position_file ? machine.kill_process() : machine.cut_power();
+  machine.get_disk().restore_snapshot(old_disk);
+  cluster.isolate_node(reaches_peer ? 0 : 2);
+  cluster.start_node(2);
+  ASSERT_TRUE(simulation.run_until([&] { return cluster.is_serving(2); }, 5min));
+  ASSERT_OK(run_on_node(
+      2, [](CoreServices& services) { return services.purge->get_clock().confirm_wall_clock(); }));
+  const std::string insert = format_insert("a", start_time_);
+  // The attempts cover each stage of the recovery.
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    ASSERT_FALSE(execute_query(2, insert, ConsistencyLevel::one)) << "attempt " << attempt;
+    simulation.run_for(attempt * 10ms);
+  }
+  EXPECT_FALSE(execute_query(
+      2, fmt::format("BEGIN BATCH {}; {} APPLY BATCH", insert, format_insert("b", start_time_)),
+      ConsistencyLevel::one));
+  cluster.end_isolations();
+  simulation.run_for(2min);
+  EXPECT_THAT(select_values("a"), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, LoweredWriteAgeTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
 TEST_F(TimestampFloorTest, RebuiltReplicaGetsTheTombstonesAboveTheFloor) {
   write_to_all("ALTER TABLE t WITH max_write_age_seconds = 86400");
   delete_partition(start_time_);
