@@ -28,10 +28,10 @@ Task<Result<>> fetch_later_schema(cluster::ClusterService& cluster, uint64_t ref
     // Drivers try another node after Unavailable, but not after Invalid.
     error.code = ErrorCode::unavailable;
     error.message += fmt::format(" (the schema may be outdated: {})", status.error().message);
-    error.replicas = {.required = 1};
   } else if (cluster.get_metadata()->get_epoch() != refused_epoch) {
     co_return Result<>();
   }
+  error.retry_action = RetryAction::none;
   co_return std::unexpected(std::move(error));
 }
 
@@ -45,12 +45,10 @@ Task<Result<>> fetch_missed_renames(cluster::ClusterService& cluster,
   const Result<> status =
       co_await cluster.catch_up_with_any_node(select_live_replicas(cluster, replica_map));
   if (status) co_return status;
-  std::unexpected<Error> failure = make_error(
+  co_return make_error(
       ErrorCode::unavailable,
       "this node is no replica of the keyspace, and no replica has confirmed its field names: {}",
       status.error().message);
-  failure.error().replicas = {.required = 1};
-  co_return failure;
 }
 
 }  // namespace widecore::cql

@@ -13,20 +13,11 @@ class ClusterService;
 // A request may be invalid only because this node has missed a schema change.
 namespace widecore::cql {
 
-// A value of ReplicaCounts::required that no error of a replicated request has.
-inline constexpr uint8_t kSchemaDependentMark = UINT8_MAX;
-
-// Marks an invalid_argument or function_failure that a later schema might not give. The request
-// must have had no effect. The mark is in the replica counts, which these errors do not report.
+// Marks an error that a later schema might not give. The request must have had no effect.
 inline std::unexpected<Error> mark_schema_dependent(std::unexpected<Error> failure,
                                                     bool is_dependent = true) {
-  if (is_dependent) failure.error().replicas.required = kSchemaDependentMark;
+  if (is_dependent) failure.error().retry_action = RetryAction::refresh_schema;
   return failure;
-}
-
-inline bool is_schema_dependent(const Error& error) {
-  return (error.code == ErrorCode::invalid_argument || error.code == ErrorCode::function_failure) &&
-         error.replicas.required == kSchemaDependentMark;
 }
 
 // Fetches the metadata after a request has failed with `error` at `refused_epoch` or later.

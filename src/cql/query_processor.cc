@@ -148,7 +148,7 @@ std::string QueryProcessor::get_statement_summary(const Response& response) {
 // This and the EXECUTE overload are not coroutines, which saves a frame for each.
 Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Session& session,
                                                  const protocol::QueryParameters& parameters,
-                                                 Response& response, ArrivalInterval arrival) {
+                                                 Response& response, RequestContext context) {
   if (Result<> result = begin_statement(*services_, session, *statement->plan, response); !result) {
     return make_failed_task(std::move(result.error()));
   }
@@ -157,15 +157,15 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
     return execute_select(*services_, std::move(statement), parameters, response);
   }
   if (std::holds_alternative<ModificationPlan>(body)) {
-    return execute_modification(*services_, session.client_clock, arrival, std::move(statement),
-                                parameters, response);
+    return execute_modification(*services_, session.client_clock, context.arrival,
+                                std::move(statement), parameters, response);
   }
   if (std::holds_alternative<BatchPlan>(body)) {
-    return execute_batch_statement(*services_, session.client_clock, arrival, std::move(statement),
+    return execute_batch_statement(*services_, session.client_clock, context, std::move(statement),
                                    parameters, response);
   }
-  return execute_utility(*services_, arrival, parameters.default_timestamp, std::move(statement),
-                         session, response);
+  return execute_utility(*services_, context.arrival, parameters.default_timestamp,
+                         std::move(statement), session, response);
 }
 
 Task<Result<StatementPointer>> QueryProcessor::compile_query(const Session& session,
@@ -176,10 +176,6 @@ Task<Result<StatementPointer>> QueryProcessor::compile_query(const Session& sess
   compiled_query_count_.increment();
   co_return co_await statements_->compile_text(
       request.text, std::string(request.keyspace.value_or(session.keyspace)));
-}
-
-Task<Result<>> QueryProcessor::fetch_later_schema(uint64_t refused_epoch, Error error) {
-  return cql::fetch_later_schema(services_->cluster, refused_epoch, std::move(error));
 }
 
 std::shared_ptr<void> QueryProcessor::reserve_statement(Bytes id) {
@@ -232,11 +228,11 @@ Duration QueryProcessor::get_default_timeout() const {
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::QueryRequest& request,
-                                               Response& response, ArrivalInterval arrival) {
+                                               Response& response, RequestContext context) {
   CO_ASSIGN_OR_RETURN(StatementPointer statement,
                       co_await compile_query(session, request, response));
   co_return co_await execute_statement(std::move(statement), session, request.parameters, response,
-                                       arrival);
+                                       context);
 }
 
 Result<StatementPointer> QueryProcessor::find_statement(Session& session,
@@ -265,10 +261,10 @@ Result<StatementPointer> QueryProcessor::find_executable_statement(
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::ExecuteRequest& request,
-                                               Response& response, ArrivalInterval arrival) {
+                                               Response& response, RequestContext context) {
   Result<StatementPointer> statement = find_statement(session, request, response);
   if (!statement) return make_failed_task(std::move(statement.error()));
-  return execute_statement(std::move(*statement), session, request.parameters, response, arrival);
+  return execute_statement(std::move(*statement), session, request.parameters, response, context);
 }
 
 std::optional<Task<Result<>>> QueryProcessor::start_request(
@@ -279,7 +275,8 @@ std::optional<Task<Result<>>> QueryProcessor::start_request(
     return make_failed_task(std::move(statement.error()));
   const StatementPlan& plan = *(*statement)->plan;
   if (!std::holds_alternative<SelectPlan>(plan.body)) {
-    return execute_statement(std::move(*statement), session, request.parameters, response, arrival);
+    return execute_statement(std::move(*statement), session, request.parameters, response,
+                             {arrival});
   }
   Result<> status = begin_statement(*services_, session, plan, response);
   if (status) [[likely]] {
@@ -318,7 +315,7 @@ Task<> QueryProcessor::adopt_statement(Bytes id, StatementIdKind id_kind, std::s
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::PrepareRequest& request,
-                                               Response& response, ArrivalInterval /*arrival*/) {
+                                               Response& response, RequestContext /*context*/) {
   begin_response(response, ConsistencyLevel::one);
   CO_RETURN_IF_ERROR(check_login(*services_, session));
   const std::string keyspace = session.keyspace;
@@ -350,7 +347,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::BatchRequest& request,
-                                               Response& response, ArrivalInterval arrival) {
+                                               Response& response, RequestContext context) {
   const bool has_entries = !request.entries.empty();
   begin_response(response, request.consistency,
                  has_entries ? request.entries[0].statement : Bytes(),
@@ -373,7 +370,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
     CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements[index]->plan));
   }
   co_return co_await execute_batch_request(
-      *services_, session.client_clock, arrival, statements,
+      *services_, session.client_clock, context, statements,
       [&](std::string_view text) { return compile_batch_entry(session, text, keyspace); }, request,
       response);
 }

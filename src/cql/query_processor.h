@@ -55,27 +55,27 @@ class QueryProcessor {
 
   // Each stores a RESULT body in `response.body`, and sets `response.error_context` also on
   // success. The task must be awaited at once. The arguments, and the bytes that `request` points
-  // to, must stay valid until it ends. A write is dated by `arrival`.
+  // to, must stay valid until it ends. A write gets its timestamp from `context.arrival`.
   // Errors: syntax_error, invalid_argument, invalid_configuration, unauthorized, already_exists:
   //           nothing was applied.
   //         unprepared: the statement id is unknown, or its table was changed or dropped.
   //         protocol_error: the paging state does not belong to the query.
   //         Those of the Coordinator and of the metadata log.
   Task<Result<>> execute_request(Session& session, const protocol::QueryRequest& request,
-                                 Response& response, ArrivalInterval arrival = {});
+                                 Response& response, RequestContext context = {});
   Task<Result<>> execute_request(Session& session, const protocol::PrepareRequest& request,
-                                 Response& response, ArrivalInterval arrival = {});
+                                 Response& response, RequestContext context = {});
   Task<Result<>> execute_request(Session& session, const protocol::ExecuteRequest& request,
-                                 Response& response, ArrivalInterval arrival = {});
+                                 Response& response, RequestContext context = {});
   Task<Result<>> execute_request(Session& session, const protocol::BatchRequest& request,
-                                 Response& response, ArrivalInterval arrival = {});
+                                 Response& response, RequestContext context = {});
 
   // The two steps of execute_request() for a QUERY.
   Task<Result<std::shared_ptr<const PreparedStatement>>> compile_query(
       const Session& session, const protocol::QueryRequest& request, Response& response);
   Task<Result<>> execute_statement(std::shared_ptr<const PreparedStatement> statement,
                                    Session& session, const protocol::QueryParameters& parameters,
-                                   Response& response, ArrivalInterval arrival);
+                                   Response& response, RequestContext context);
   // Returns `without_rows` if `id` is unknown.
   StatementKind find_statement_kind(Bytes id);
   // The timeout with which a statement would be executed. Duration::max() for a metadata change.
@@ -84,8 +84,6 @@ class QueryProcessor {
   Duration find_timeout(const protocol::ExecuteRequest& request);
   // For a request whose statement is unknown.
   Duration get_default_timeout() const;
-  // See the function of this name in outdated_schema.h.
-  Task<Result<>> fetch_later_schema(uint64_t refused_epoch, Error error);
   // See StatementCache::reserve_statement().
   std::shared_ptr<void> reserve_statement(Bytes id);
   // Prepares the Response::batch_statements again, because after Unprepared the client would repeat

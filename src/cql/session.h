@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -51,10 +52,15 @@ struct ArrivalInterval {
   MonotonicTime stall_start_time = kNoDeadline;
   // See WriteTime. 0: it is assigned at the execution.
   int64_t assigned_timestamp = 0;
-  // Of a batch that is planned again: the Response::applied_tables of its earlier executions.
-  const std::vector<Uuid>* applied_tables = nullptr;
   // Of a retry or hedge that states it: when the client first sent the request.
   MonotonicTime first_attempt_time = kNoDeadline;
+};
+
+// What one execution of a request needs besides its message and its session.
+struct RequestContext {
+  ArrivalInterval arrival;
+  // Of a batch that is planned again: the Response::applied_tables of its earlier executions.
+  std::span<const Uuid> applied_tables{};
 };
 
 // What a connection has shown about the timestamps of its requests. See WriteTimeEstimator.
@@ -100,7 +106,7 @@ struct Response {
   // On failure, the details for the ERROR message. `accepts_rate_limit_error` is not changed.
   protocol::ErrorContext error_context;
   replication::RequestTrace trace;
-  // After stale_metadata: the tables whose part of a batch is complete, and must not be repeated.
+  // With RetryAction::replan: the tables whose part of a batch is complete.
   std::vector<Uuid> applied_tables;
   // With `applied_tables`: the statements of that batch. Those of unprepared entries may be null.
   std::vector<std::shared_ptr<const PreparedStatement>> batch_statements;

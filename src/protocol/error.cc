@@ -34,6 +34,10 @@ enum class WireCode : int32_t {
 
 constexpr size_t kMaxMessageSize = 4_KiB;
 
+bool is_write(OperationKind operation) {
+  return operation >= OperationKind::write && operation <= OperationKind::logged_batch;
+}
+
 // Selects the code of an error that has a read form and a write form.
 WireCode select_by_operation(OperationKind operation, WireCode read_code, WireCode write_code) {
   if (operation == OperationKind::read) return read_code;
@@ -41,7 +45,7 @@ WireCode select_by_operation(OperationKind operation, WireCode read_code, WireCo
   return operation == OperationKind::other ? WireCode::server_error : write_code;
 }
 
-WireCode get_wire_code(ErrorCode code, const ErrorContext& context) {
+WireCode convert_error_code(ErrorCode code, const ErrorContext& context) {
   switch (code) {
     case ErrorCode::invalid_argument:
     case ErrorCode::not_found:
@@ -83,6 +87,27 @@ WireCode get_wire_code(ErrorCode code, const ErrorContext& context) {
     default:
       return WireCode::server_error;
   }
+}
+
+// Every code except write_timeout and write_failure tells a client that its write was not applied.
+WireCode get_wire_code(const Error& error, const ErrorContext& context) {
+  const WireCode code = convert_error_code(error.code, context);
+  if (!error.may_be_applied() || !is_write(context.operation)) return code;
+  // Only a timeout of type BATCH tells a client that the batch will be completed.
+  if (context.operation == OperationKind::logged_batch) return WireCode::write_timeout;
+  const bool is_transient = code == WireCode::write_timeout || code == WireCode::unavailable ||
+                            code == WireCode::overloaded || error.code == ErrorCode::rate_limited;
+  return is_transient ? WireCode::write_timeout : WireCode::write_failure;
+}
+
+// The protocol requires that fewer replicas are alive than required. An error that does not count
+// replicas reports one missing node.
+void append_unavailable_details(ByteBuffer& output, const ReplicaCounts& replicas,
+                                const ErrorContext& context) {
+  const int required_count = std::max<int>(replicas.required, 1);
+  append_short(output, std::to_underlying(context.consistency));
+  append_int(output, required_count);
+  append_int(output, std::min<int>(replicas.received, required_count - 1));
 }
 
 ErrorCode get_error_code(WireCode code) {
@@ -150,8 +175,10 @@ std::string sanitize_message(Bytes message) {
   return text;
 }
 
-void append_replica_details(ByteBuffer& output, WireCode code, const ReplicaCounts& replicas,
+void append_replica_details(ByteBuffer& output, WireCode code, const Error& error,
                             const ErrorContext& context) {
+  ReplicaCounts replicas = error.replicas;
+  if (error.code == ErrorCode::unavailable) replicas.received = 0;  // It counts live replicas.
   append_short(output, std::to_underlying(context.consistency));
   append_int(output, replicas.received);
   append_int(output, replicas.required);
@@ -195,20 +222,18 @@ std::unexpected<Error> make_function_failure(std::string_view name,
 void append_error_frame(ByteBuffer& output, int16_t stream, const Error& error,
                         const ErrorContext& context) {
   const size_t offset = begin_response_frame(output, stream, Opcode::error);
-  const WireCode code = get_wire_code(error.code, context);
+  const WireCode code = get_wire_code(error, context);
   append_int(output, std::to_underlying(code));
   append_string(output, sanitize_message(error.message));
   switch (code) {
     case WireCode::unavailable:
-      append_short(output, std::to_underlying(context.consistency));
-      append_int(output, error.replicas.required);
-      append_int(output, error.replicas.received);
+      append_unavailable_details(output, error.replicas, context);
       break;
     case WireCode::read_timeout:
     case WireCode::write_timeout:
     case WireCode::read_failure:
     case WireCode::write_failure:
-      append_replica_details(output, code, error.replicas, context);
+      append_replica_details(output, code, error, context);
       break;
     case WireCode::function_failure:
       append_function_signature(output, error.message);

@@ -55,8 +55,7 @@ struct Coordinator::Components {
           {ErrorCode::unavailable,
            "the table waits until a quorum of each of its ranges has saved its last schema change; "
            "start the replicas that are down, or remove or replace them and wait until that "
-           "topology change ends",
-           {.required = 1}});
+           "topology change ends"});
     }
     co_return co_await start_request();
   }

@@ -35,19 +35,15 @@ class CatchUpService;
 //
 // All arguments, and the bytes that they point to, must stay valid and unchanged until the task
 // ends. `replica_map` is the keyspace's. Every function has these errors:
-//   unavailable       Too few replicas are alive, or the table stayed blocked (see ClusterService);
-//   a
-//                     write was applied nowhere.
-//   timeout           Too few replicas answered; a write may or may not be applied.
-//   replica_failure   Replicas reported errors; a write may or may not be applied.
-//   overloaded        A queue stayed full until the deadline; a write was applied nowhere.
-//   rate_limited      The partition overloads its core; a write was applied nowhere.
-//   invalid_argument  The consistency level does not apply, or the mutation is too large; a
-//                     write was applied nowhere.
-//   stale_metadata    The table was dropped or changed since RequestOptions::schema_epoch. This
-//   node
-//                     is fetching the metadata. For a write, see get_stale_write_state().
-// The first three carry Error::replicas.
+//   unavailable       Too few replicas are alive, or the table stayed blocked (see ClusterService).
+//   timeout           Too few replicas answered.
+//   replica_failure   Replicas reported errors.
+//   overloaded        A queue stayed full until the deadline.
+//   rate_limited      The partition overloads its core.
+//   invalid_argument  The consistency level does not apply, or the mutation is too large.
+//   stale_metadata    The table was dropped or changed since RequestOptions::schema_epoch.
+// The first three carry Error::replicas. With any of them, Error::outcome tells whether a write may
+// be applied.
 class Coordinator {
  public:
   Coordinator(rpc::RpcService& rpc, cluster::ClusterService& cluster, storage::Store& store,

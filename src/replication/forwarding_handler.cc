@@ -6,16 +6,15 @@ namespace {
 constexpr Duration kMaxForwardedTimeout = 1h;
 
 template <typename T>
-Result<ByteBuffer> encode_outcome(const ForwardedRequest& request, const Result<T>& result) {
+Result<ByteBuffer> encode_outcome(const Result<T>& result) {
+  // The sender fetches the metadata after an RPC error.
   if (!result && result.error().code == ErrorCode::stale_metadata) {
-    return std::unexpected(request.schema_epoch
-                               ? result.error()
-                               : Error{ErrorCode::not_ready, result.error().message});
+    return std::unexpected(result.error());
   }
   ByteBuffer response;
-  serialize_into(response, result                                    ? ForwardedOutcome::success
-                           : is_outcome_unknown(result.error().code) ? ForwardedOutcome::failure
-                                                                     : ForwardedOutcome::refusal);
+  serialize_into(response, result                            ? ForwardedOutcome::success
+                           : result.error().may_be_applied() ? ForwardedOutcome::failure
+                                                             : ForwardedOutcome::refusal);
   if (!result) {
     rpc::append_error(response, result.error());
   } else if constexpr (!std::is_void_v<T>) {
@@ -100,9 +99,9 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
     CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(mutation.key, request));
     if (!directory_.is_local_node_replica(*map, mutation.key.token)) {
       CO_RETURN_IF_ERROR(co_await forwarder_.forward_write(*map, mutation, options));
-      co_return encode_outcome(request, Result<>());
+      co_return encode_outcome(Result<>());
     }
-    co_return encode_outcome(request, co_await writes_.coordinate_write(*map, mutation, options));
+    co_return encode_outcome(co_await writes_.coordinate_write(*map, mutation, options));
   }
   const ReadCommand command = read_read_command(reader);
   std::optional<ReadView> view;
@@ -117,7 +116,7 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
       co_await (is_replica ? reads_.coordinate_read(*map, command, options)
                            : forwarder_.forward_read(*map, command, options));
   if (!result && !is_replica) co_return std::unexpected(result.error());
-  Result<ByteBuffer> response = encode_outcome(request, result);
+  Result<ByteBuffer> response = encode_outcome(result);
   if (result && view) serialize_into(*response, *view);
   co_return response;
 }

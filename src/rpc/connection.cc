@@ -88,6 +88,7 @@ void Connection::close_connection(Error reason) {
   reason.message =
       fmt::format("connection to {}: {}", format_endpoint(peer_.get_endpoint()), reason.message);
   log_debug("closed {}", reason.message);
+  reason.merge_outcome(WriteOutcome::unknown);  // The pending calls may have arrived.
   close_reason_ = std::move(reason);
   liveness_timer_.cancel();
   deferral_timer_.cancel();

@@ -36,18 +36,43 @@ Result<Preamble> parse_preamble(Bytes input) {
   return preamble;
 }
 
+// Release 0.3.0 ignores the last two fields. It has the outcome of stale_metadata in the replica
+// counts, and derives any other from the code.
 void append_error(ByteBuffer& output, const Error& error) {
-  serialize_into(output, std::tie(error.code, error.message, error.replicas.required,
-                                  error.replicas.received, error.replicas.failed));
+  ReplicaCounts replicas = error.replicas;
+  if (error.code == ErrorCode::stale_metadata) {
+    replicas.received = error.outcome == WriteOutcome::unknown_under_lease;
+    replicas.failed = error.outcome == WriteOutcome::not_applied;
+  }
+  serialize_into(output, std::tie(error.code, error.message, replicas.required, replicas.received,
+                                  replicas.failed, error.outcome, error.retry_action));
 }
 
 Error parse_error(Bytes payload) {
-  Error error;
-  auto fields = std::tie(error.code, error.message, error.replicas.required,
-                         error.replicas.received, error.replicas.failed);
+  ErrorCode code = ErrorCode::internal;
+  std::string message;
+  ReplicaCounts replicas;
+  auto fields = std::tie(code, message, replicas.required, replicas.received, replicas.failed);
   ByteReader reader(payload);
   deserialize_from(reader, fields);
-  if (reader.has_failed()) return {ErrorCode::protocol_error, "malformed internode error frame"};
+  Error error{code, std::move(message), replicas};
+  if (code == ErrorCode::stale_metadata) {
+    error.outcome = replicas.received != 0 ? WriteOutcome::unknown_under_lease
+                    : replicas.failed != 0 ? WriteOutcome::not_applied
+                                           : WriteOutcome::unknown;
+    error.replicas = {.required = replicas.required};
+  } else if (code == ErrorCode::timeout && replicas.failed != 0) {
+    error.retry_action = RetryAction::resend;
+  }
+  if (!reader.is_at_end()) {
+    auto explicit_fields = std::tie(error.outcome, error.retry_action);
+    deserialize_from(reader, explicit_fields);
+  }
+  if (reader.has_failed() || error.outcome > WriteOutcome::unknown_under_lease ||
+      error.retry_action > RetryAction::refresh_schema) {
+    return {
+        ErrorCode::protocol_error, "malformed internode error frame", {}, WriteOutcome::unknown};
+  }
   return error;
 }
 

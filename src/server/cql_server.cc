@@ -15,7 +15,7 @@ constexpr Duration kMaxCloseDelay = 1s;
 
 }  // namespace
 
-CqlServer::CqlServer(cql::QueryProcessor& processor, const cluster::ClusterService& cluster,
+CqlServer::CqlServer(cql::QueryProcessor& processor, cluster::ClusterService& cluster,
                      replication::HotKeyMonitor& hot_keys, CqlServerOptions options)
     : services_(processor, cluster, hot_keys, options) {
   services_.pause_detector.set_pause_handler([this](MonotonicTime start_time) {

@@ -15,7 +15,7 @@ struct PendingLogin;
 // Ownership: the constructing core, until the process ends.
 class CqlServer {
  public:
-  CqlServer(cql::QueryProcessor& processor, const cluster::ClusterService& cluster,
+  CqlServer(cql::QueryProcessor& processor, cluster::ClusterService& cluster,
             replication::HotKeyMonitor& hot_keys, CqlServerOptions options);
 
   // Adopts `accepted` on this core, and completes when it is closed and its requests have ended.

@@ -234,7 +234,9 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   for (const RowKey& row : record) {
     Result<> status = co_await write_row(row, partition, options);
     // The earlier rows will be replayed.
-    if (!status && &row != &record.front()) status.error().code = ErrorCode::timeout;
+    if (!status && &row != &record.front()) {
+      status.error() = {ErrorCode::timeout, status.error().message, status.error().replicas};
+    }
     CO_RETURN_IF_ERROR(std::move(status));
   }
   co_return record;

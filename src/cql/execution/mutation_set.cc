@@ -9,8 +9,6 @@
 #include "model/table_change.h"
 #include "model/table_options.h"
 #include "replication/coordinator.h"
-#include "replication/messages/stale_write.h"
-#include "replication/routing/quorum.h"
 #include "runtime/synchronization.h"
 #include "runtime/unix_time.h"
 #include "storage/data_item.h"
@@ -19,7 +17,6 @@ namespace widecore::cql {
 namespace {
 
 using protocol::OperationKind;
-using replication::StaleWriteState;
 
 constexpr size_t kMaxConcurrentWrites = 256;
 // The versions of a partition that one call merges, which bounds the time between yields.
@@ -63,8 +60,8 @@ Result<> check_timestamp_floor(const ExecutionServices& services, const TableSch
                     timestamp, table.keyspace, table.name);
 }
 
-bool is_stale(const Result<>& status) {
-  return !status && status.error().code == ErrorCode::stale_metadata;
+bool needs_new_plan(const Result<>& status) {
+  return !status && status.error().retry_action == RetryAction::replan;
 }
 
 // Whether a statement that is evaluated with `target`, a later version of `source`, may write other
@@ -188,46 +185,43 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
     }
     if (status) [[likely]]
       co_return status;
-    if (is_stale(status)) {
-      if (operation_ == OperationKind::batch_log || mutations_.size() == 1) {
-        for (const TableMutation& pending : mutations_) record_outcome(pending, status);
-      }
-      set_stale_write_state(
-          status.error(), may_be_applied_ ? StaleWriteState::unknown : StaleWriteState::not_stored);
-      if (!co_await services_.cluster.wait_for_epoch(options_.schema_epoch + 1,
-                                                     options_.deadline)) {
-        status.error().code = ErrorCode::timeout;
-        co_return status;
-      }
-      if (!may_be_applied_) co_return status;
-      const bool can_replan =
-          std::ranges::all_of(mutations_, std::bind_front(&MutationSet::is_table_retired, this));
-      const Result<> conversion = co_await convert_mutations();
-      if (conversion) continue;
-      if (can_replan || try_list_applied_tables()) co_return status;
-      status.error() = {ErrorCode::replica_failure, conversion.error().message,
-                        status.error().replicas};
+    if (operation_ == OperationKind::batch_log || mutations_.size() == 1) {
+      for (const TableMutation& pending : mutations_) record_outcome(pending, status);
     }
-    if (may_be_applied_ && !replication::is_outcome_unknown(status.error().code)) {
-      status.error().code = ErrorCode::replica_failure;
-      status.error().message += "; other parts of the request may be applied";
-    }
-    co_return status;
+    CO_RETURN_IF_ERROR(co_await recover_from_failure(std::move(status.error())));
   }
 }
 
+Task<Result<>> MutationSet::recover_from_failure(Error error) {
+  if (outcome_ != WriteOutcome::not_applied && !error.may_be_applied()) {
+    error.message += "; other parts of the request may be applied";
+  }
+  error.merge_outcome(outcome_);
+  if (error.retry_action != RetryAction::replan) co_return std::unexpected(std::move(error));
+  if (!co_await services_.cluster.wait_for_epoch(options_.schema_epoch + 1, options_.deadline)) {
+    co_return std::unexpected(
+        Error{ErrorCode::timeout, std::move(error.message), error.replicas, error.outcome});
+  }
+  if (!error.may_be_applied()) co_return std::unexpected(std::move(error));
+  const bool can_replan =
+      std::ranges::all_of(mutations_, std::bind_front(&MutationSet::is_table_retired, this));
+  const Result<> conversion = co_await convert_mutations();
+  if (conversion) co_return conversion;
+  if (can_replan || try_list_applied_tables()) co_return std::unexpected(std::move(error));
+  co_return std::unexpected(
+      Error{ErrorCode::replica_failure, conversion.error().message, error.replicas, error.outcome});
+}
+
 MutationSet::Progress MutationSet::record_outcome(const TableMutation& pending,
-                                                  const Result<>& outcome) {
-  const StaleWriteState state = outcome ? StaleWriteState::precedes_change
-                                        : replication::get_stale_write_state(outcome.error());
-  const bool may_be_stored = state != StaleWriteState::not_stored &&
-                             (outcome || replication::is_outcome_unknown(outcome.error().code));
-  may_be_applied_ |= may_be_stored;
-  if (state == StaleWriteState::precedes_change && !has_lease(*pending.table)) {
+                                                  const Result<>& status) {
+  const WriteOutcome outcome = status ? WriteOutcome::unknown_under_lease : status.error().outcome;
+  // A lease covers only its own table.
+  if (outcome == WriteOutcome::unknown_under_lease && !has_lease(*pending.table)) {
     leased_tables_.push_back(pending.table->uuid);
   }
-  if (outcome) return Progress::applied;
-  return may_be_stored ? Progress::unknown : Progress::not_stored;
+  if (outcome == WriteOutcome::not_applied) return Progress::not_stored;
+  outcome_ = WriteOutcome::unknown;
+  return status ? Progress::applied : Progress::unknown;
 }
 
 bool MutationSet::try_list_applied_tables() {
@@ -306,8 +300,9 @@ Task<Result<>> MutationSet::write_logged_batch() {
   if (status) {
     spawn(services_.batch_log.delete_record(std::move(record)));
   } else {
-    // Only a timeout of type BATCH tells a client that the batch will be completed.
-    status.error().code = ErrorCode::timeout;
+    // The replay of the record completes the batch.
+    status.error().merge_outcome(WriteOutcome::unknown);
+    status.error().retry_action = RetryAction::none;
   }
   co_return status;
 }
@@ -329,7 +324,7 @@ Task<Result<>> MutationSet::write_all_mutations(replication::RequestOptions opti
       Progress& progress = progress_[mutations_.size() - rest.size()];
       progress = std::max(progress, record_outcome(rest.front(), result));
       rest = rest.subspan(1);
-      if (!result && (status || is_stale(result))) status = std::move(result);
+      if (!result && (status || needs_new_plan(result))) status = std::move(result);
     }
   }
   co_return status;

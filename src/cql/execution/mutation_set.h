@@ -35,10 +35,8 @@ class MutationSet {
 
   // If a table changes after a part may have been stored, the mutations are converted to its new
   // definition.
-  // Errors: timeout, replica_failure: any part may be applied. After any other, no part is visible.
-  //         stale_metadata: no part was stored (StaleWriteState::not_stored), or all tables were
-  //         dropped, and may have had any part before that, or only the Response::applied_tables
-  //         were written. The caller may plan again.
+  // Error::outcome covers all parts. With RetryAction::replan, no part was stored, or all tables
+  // were dropped, or only the Response::applied_tables were written.
   Task<Result<>> apply_mutations(replication::RequestOptions options);
 
  private:
@@ -54,7 +52,9 @@ class MutationSet {
   Task<Result<>> write_all_mutations(replication::RequestOptions options);
   Task<Result<>> write_mutation(const TableMutation& pending, replication::RequestOptions options,
                                 replication::RequestTrace& trace);
-  Progress record_outcome(const TableMutation& pending, const Result<>& outcome);
+  Progress record_outcome(const TableMutation& pending, const Result<>& status);
+  // Succeeds if the mutations were converted, and should be written again.
+  Task<Result<>> recover_from_failure(Error error);
   // Whether the request is known to have started before any later change of `table` took effect.
   bool has_lease(const TableSchema& table) const;
   bool is_table_retired(const TableMutation& pending) const;
@@ -78,7 +78,7 @@ class MutationSet {
   std::vector<std::string> key_forms_;
   Timestamp min_timestamp_ = std::numeric_limits<Timestamp>::max();
   bool writes_in_order_ = false;
-  bool may_be_applied_ = false;
+  WriteOutcome outcome_ = WriteOutcome::not_applied;  // Of all parts and attempts.
   bool has_json_insert_ = false;
 };
 

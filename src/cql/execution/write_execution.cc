@@ -54,7 +54,6 @@ class WriteSet {
         consistency_(consistency),
         start_time_(get_cached_time()),
         mutations_(services, arena_, response),
-        applied_tables_(arrival.applied_tables),
         default_timestamp_(default_timestamp) {}
 
   // Sets the values for the statements that are added next.
@@ -69,6 +68,8 @@ class WriteSet {
     return {};
   }
 
+  // add_statement() ignores the modifications of `tables`.
+  void skip_tables(std::span<const Uuid> tables) { skipped_tables_ = tables; }
   // Call with each statement before its modifications are added.
   void record_epoch(const PreparedStatement& statement) {
     schema_epoch_ = std::min(schema_epoch_, statement.metadata_epoch);
@@ -151,7 +152,7 @@ class WriteSet {
   MonotonicTime start_time_;
   std::optional<Duration> timeout_;  // The shortest USING TIMEOUT of the request.
   MutationSet mutations_;
-  const std::vector<Uuid>* applied_tables_;  // By earlier executions of the request; may be null.
+  std::span<const Uuid> skipped_tables_;
   std::optional<Timestamp> default_timestamp_;  // Only if the client has chosen one.
   uint64_t schema_epoch_ = UINT64_MAX;
 };
@@ -221,8 +222,7 @@ Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
 Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
                                        const ReplicaMap& replica_map) {
   co_await yield_if_needed();
-  if (applied_tables_ != nullptr && std::ranges::count(*applied_tables_, plan.table->uuid) != 0)
-    co_return Result<>();
+  if (std::ranges::count(skipped_tables_, plan.table->uuid) != 0) co_return Result<>();
   if (!has_verified_time()) [[unlikely]] {
     const cluster::ClockGate& clock = services_.cluster.get_clock_gate();
     if (const auto offset = std::exchange(outdated_wall_offset_, std::nullopt)) {
@@ -361,12 +361,13 @@ Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& cl
 }
 
 Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client,
-                                       ArrivalInterval arrival, StatementPointer statement,
+                                       RequestContext context, StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response) {
   const auto& plan = std::get<BatchPlan>(statement->plan->body);
-  WriteSet writes(services, client, arrival, parameters.consistency, parameters.default_timestamp,
-                  response);
+  WriteSet writes(services, client, context.arrival, parameters.consistency,
+                  parameters.default_timestamp, response);
+  writes.skip_tables(context.applied_tables);
   writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
       writes.bind_values(statement->plan->markers, parameters.values, parameters.value_names));
@@ -382,12 +383,13 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock&
 }
 
 Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
-                                     ArrivalInterval arrival,
+                                     RequestContext context,
                                      std::span<const StatementPointer> statements,
                                      BatchEntryCompiler compile_entry,
                                      const protocol::BatchRequest& request, Response& response) {
-  WriteSet writes(services, client, arrival, request.consistency, request.default_timestamp,
+  WriteSet writes(services, client, context.arrival, request.consistency, request.default_timestamp,
                   response);
+  writes.skip_tables(context.applied_tables);
   StatementPointer compiled;
   std::string_view compiled_text;
   for (size_t index = 0; index < statements.size(); ++index) {

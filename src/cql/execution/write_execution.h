@@ -23,7 +23,7 @@ Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& cl
 
 // `statement` is a BEGIN BATCH statement.
 Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client,
-                                       ArrivalInterval arrival, StatementPointer statement,
+                                       RequestContext context, StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response);
 
@@ -33,7 +33,7 @@ using BatchEntryCompiler = std::function<Task<Result<StatementPointer>>(std::str
 // are compiled one at a time, since a plan can be far larger than its text. After an error of
 // `compile_entry`, nothing was applied.
 Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
-                                     ArrivalInterval arrival,
+                                     RequestContext context,
                                      std::span<const StatementPointer> statements,
                                      BatchEntryCompiler compile_entry,
                                      const protocol::BatchRequest& request, Response& response);

@@ -27,8 +27,8 @@ struct ForwardedRequest {
 };
 
 // The first byte of a response. An error follows, or a read result and the request's view. These
-// errors are final, whereas an RPC error makes the sender try another replica. Only after `refusal`
-// is a write known not to be applied, whatever the error code.
+// errors are final, whereas an RPC error makes the sender try another replica. `refusal` repeats
+// WriteOutcome::not_applied for release 0.3.0.
 enum class ForwardedOutcome : char { success, failure, refusal };
 
 }  // namespace widecore::replication

@@ -1,7 +1,6 @@
 #include "replication/replica/request_gate.h"
 
 #include "model/table_change.h"
-#include "replication/messages/stale_write.h"
 
 namespace widecore::replication {
 namespace {
@@ -128,9 +127,7 @@ Result<> RequestGate::check_range(TableId table_id, Token first, Token last,
 
 std::unexpected<Error> RequestGate::refuse_request(std::string reason) {
   refused_requests_.increment();
-  Error refusal{ErrorCode::stale_metadata, std::move(reason)};
-  set_stale_write_state(refusal, StaleWriteState::not_stored);
-  return std::unexpected(std::move(refusal));
+  return std::unexpected(Error{ErrorCode::stale_metadata, std::move(reason)});
 }
 
 Task<bool> RequestGate::wait_for_sender(SenderVersions versions) {

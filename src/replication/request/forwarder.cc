@@ -3,7 +3,6 @@
 #include "model/replica_order.h"
 #include "replication/messages/forwarded_request.h"
 #include "replication/messages/messages.h"
-#include "replication/messages/stale_write.h"
 
 namespace widecore::replication {
 namespace {
@@ -28,6 +27,33 @@ bool exclude_answering_replica(const ReadRound& round, const ReplicaPlan& target
   }
   return has_live_target;
 }
+
+// Encodes a request for each replica that is asked, and merges the outcomes of these attempts.
+class ForwardedCall final : public ReadRound::Request {
+ public:
+  ForwardedCall(const ForwardedRequest& request, MonotonicTime deadline)
+      : request_(request), deadline_(deadline) {}
+
+  void append_request(ByteBuffer& output, const PlannedReplica& /*receiver*/) override {
+    ++unanswered_count_;
+    // The replica gives up first, so that its replica counts reach the client.
+    request_.timeout = (deadline_ - get_monotonic_time()) / 16 * 15;
+    serialize_into(output, request_);
+  }
+  void record_error(const Error& error) override {
+    --unanswered_count_;
+    outcome_ = merge_outcomes(outcome_, error.outcome);
+  }
+  WriteOutcome get_write_outcome() const {
+    return unanswered_count_ == 0 ? outcome_ : merge_outcomes(outcome_, WriteOutcome::unknown);
+  }
+
+ private:
+  ForwardedRequest request_;
+  MonotonicTime deadline_;
+  size_t unanswered_count_ = 0;
+  WriteOutcome outcome_ = WriteOutcome::not_applied;
+};
 
 }  // namespace
 
@@ -61,17 +87,11 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(planner_.plan_request(replica_map, key, options, operation, plan));
 
-  size_t send_count = 0;
-  RemoteRequest request([&](ByteBuffer& output, const PlannedReplica& /*receiver*/) {
-    ++send_count;
-    // The replica gives up first, so that its replica counts reach the client.
-    const Duration timeout = (options.deadline - get_monotonic_time()) / 16 * 15;
-    serialize_into(
-        output,
-        ForwardedRequest{options.consistency, timeout, options.has_blocking_read_repair, is_write,
-                         options.creation_time, replica_map.get_version(), encoded_operation,
-                         options.schema_epoch, options.is_replay, options.required_replica_mask});
-  });
+  ForwardedCall request(
+      {options.consistency, Duration(), options.has_blocking_read_repair, is_write,
+       options.creation_time, replica_map.get_version(), encoded_operation, options.schema_epoch,
+       options.is_replay, options.required_replica_mask},
+      options.deadline);
   const RoundSettings settings{
       .verb = kForwardVerb,
       .kind = is_write ? RequestKind::forwarded_write : RequestKind::forwarded_read,
@@ -89,13 +109,12 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
         co_return ByteBuffer(response.substr(1));
       }
       error = rpc::parse_error(response.substr(response.empty() ? 0 : 1));
-      if (response.starts_with(static_cast<char>(ForwardedOutcome::refusal))) --send_count;
-      // This node reaches enough replicas, so another of them may too. A write that has lost its
-      // connections ends as a timeout, but long before its deadline.
-      const bool lacks_replicas = error.code == ErrorCode::unavailable ||
-                                  (error.code == ErrorCode::timeout && error.replicas.failed != 0 &&
-                                   get_cached_time() < retry_deadline);
-      if (lacks_replicas && exclude_answering_replica(round, targets, plan)) continue;
+      request.record_error(error);
+      // This node reaches enough replicas, so another of them may too.
+      if (error.retry_action == RetryAction::resend && get_cached_time() < retry_deadline &&
+          exclude_answering_replica(round, targets, plan)) {
+        continue;
+      }
       break;
     }
     error = round.report_failure().error();
@@ -112,11 +131,7 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
     error.replicas.required = plan.quorum.get_missing_count(0);
     break;
   }
-  // A request whose answer is unknown may have applied the write.
-  if (is_write && send_count != 0) mark_outcome_unknown(error);
-  if (is_write && send_count > 1 && get_stale_write_state(error) == StaleWriteState::not_stored) {
-    set_stale_write_state(error, StaleWriteState::unknown);
-  }
+  if (is_write) error.merge_outcome(request.get_write_outcome());
   co_return std::unexpected(std::move(error));
 }
 

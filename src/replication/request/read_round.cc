@@ -141,6 +141,7 @@ bool ReadRound::retract_superseded_answers() {
 }
 
 void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
+  request_.record_error(error);
   // The connection may have led to an earlier process of the replica, so it gets a second one.
   // A write lasts long enough for several fences to close the connections of a healthy replica.
   const bool may_be_fenced = settings_.kind == RequestKind::forwarded_write &&

@@ -58,6 +58,8 @@ class ReadRound {
     virtual void append_request(ByteBuffer& output, const PlannedReplica& receiver) = 0;
     // Needed only if the round may ask this core.
     virtual void call_local_replica(LocalCall call);
+    // A request that was sent has ended with `error`. A cancelled one has no such call.
+    virtual void record_error(const Error& /*error*/) {}
 
    protected:
     ~Request() = default;

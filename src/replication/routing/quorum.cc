@@ -38,7 +38,9 @@ Error Quorum::describe_failure(bool is_write) const {
   Error error{ErrorCode::timeout,
               fmt::format("consistency level {} requires {} replicas, but {} answered",
                           get_consistency_level_name(consistency_), group.required, group.answered),
-              {group.required, group.answered, group.failed}};
+              {group.required, group.answered, group.failed},
+              WriteOutcome::not_applied};
+  if (group.failed != 0) error.retry_action = RetryAction::resend;
   if (has_expired) {
     error.message += " before the deadline";
     return error;
@@ -48,8 +50,10 @@ Error Quorum::describe_failure(bool is_write) const {
   error.message += fmt::format(" and {} failed: {}", group.failed, cause_->message);
   if (cause_->code == ErrorCode::overloaded || cause_->code == ErrorCode::invalid_argument) {
     error.code = cause_->code;
+    error.retry_action = RetryAction::none;
   } else if (!is_replica_absent(cause_->code)) {
     error.code = ErrorCode::replica_failure;
+    error.retry_action = RetryAction::none;
   } else if (!is_write) {
     error.code = ErrorCode::unavailable;
     error.replicas.received = group.size - group.failed;

@@ -10,23 +10,6 @@
 
 namespace widecore::replication {
 
-// Whether a write that ended with `code` may be applied. Every other error denies that, and clients
-// retry on some of them.
-inline bool is_outcome_unknown(ErrorCode code) {
-  return code == ErrorCode::timeout || code == ErrorCode::replica_failure ||
-         code == ErrorCode::stale_metadata;
-}
-
-// Call this for the error of a write that a replica may have applied.
-inline void mark_outcome_unknown(Error& error) {
-  if (is_outcome_unknown(error.code)) return;
-  if (error.code == ErrorCode::unavailable) error.replicas.received = 0;
-  const bool is_transient = error.code == ErrorCode::unavailable ||
-                            error.code == ErrorCode::overloaded ||
-                            error.code == ErrorCode::rate_limited;
-  error.code = is_transient ? ErrorCode::timeout : ErrorCode::replica_failure;
-}
-
 // Counts the answers of one round against a consistency level. Replicas form groups, each with its
 // own required count: one group per datacenter for EACH_QUORUM, and otherwise a single one.
 class Quorum {
@@ -91,7 +74,7 @@ class Quorum {
   // Requires !is_available().
   Error describe_unavailability() const;
   // Requires !is_reached(). Lost connections make a read unavailable, but a write time out, because
-  // the replicas may have applied it.
+  // the replicas may have applied it. The caller adds the outcome of what it has sent.
   Error describe_failure(bool is_write) const;
 
  private:

@@ -1,6 +1,5 @@
 #include "replication/write/write_coordinator.h"
 
-#include "replication/messages/stale_write.h"
 #include "replication/write_limits.h"
 
 namespace widecore::replication {
@@ -16,6 +15,13 @@ bool needs_local_replica(const ReplicaPlan& plan) {
     if (target.is_live && !target.replica->is_local()) quorum.record_answer(target.group);
   }
   return !quorum.is_reached();
+}
+
+// `outcome` is that of the write's earlier rounds.
+std::unexpected<Error> add_outcome(Error error, WriteOutcome outcome, bool has_lease) {
+  error.merge_outcome(outcome);
+  if (has_lease && error.may_be_applied()) error.outcome = WriteOutcome::unknown_under_lease;
+  return std::unexpected(std::move(error));
 }
 
 bool is_single_replica_level(ConsistencyLevel level) {
@@ -41,11 +47,9 @@ Task<Result<>> WriteCoordinator::repeat_write(Mutation mutation, RequestOptions 
     co_return make_error(ErrorCode::stale_metadata, "table id {} was dropped or truncated",
                          mutation.key.table_id);
   }
-  Result<> outcome = co_await (directory_.is_local_node_replica(*map, mutation.key.token)
-                                   ? coordinate_write(*map, mutation, options)
-                                   : forwarder_.forward_write(*map, mutation, options));
-  if (!outcome) mark_outcome_unknown(outcome.error());
-  co_return outcome;
+  co_return co_await (directory_.is_local_node_replica(*map, mutation.key.token)
+                          ? coordinate_write(*map, mutation, options)
+                          : forwarder_.forward_write(*map, mutation, options));
 }
 
 Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mutation mutation,
@@ -70,21 +74,21 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   }
   const cluster::Epoch planned_epoch = cluster_.get_metadata()->get_epoch();
   const SchemaLeases::Write lease_write{replica_map, mutation.key, plan, options};
-  StaleWriteState stale_state = StaleWriteState::precedes_change;
+  bool has_lease = true;
   if (!schema_leases_.try_use_lease(lease_write)) {
     const MonotonicTime start_time = get_cached_time();
-    Result<bool> has_lease = co_await schema_leases_.acquire_lease(lease_write);
+    Result<bool> lease = co_await schema_leases_.acquire_lease(lease_write);
     if (const Duration wait = get_cached_time() - start_time;
         options.trace != nullptr && wait >= RequestTrace::kMinWait) {
       options.trace->peer_wait += wait;
     }
-    if (!has_lease) {
-      if (has_lease.error().code == ErrorCode::stale_metadata) {
+    if (!lease) {
+      if (lease.error().code == ErrorCode::stale_metadata) {
         co_await cluster_.wait_for_epoch(options.schema_epoch + 1, options.deadline);
       }
-      co_return metrics_.report_failure(std::move(has_lease.error()));
+      co_return metrics_.report_failure(std::move(lease.error()));
     }
-    if (!*has_lease) stale_state = StaleWriteState::unknown;
+    has_lease = *lease;
   }
   Semaphore::Permit permit = co_await rounds_.acquire_memory(
       mutation.key.bytes.size() + mutation.partition.size(), options.deadline);
@@ -93,7 +97,7 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   const MutationStamp stamp{MutationSource::client, options.is_replay, options.creation_time,
                             local_replica_.get_purge_epoch(mutation.key)};
   WriteRound::Handle round;
-  bool may_be_applied = false;
+  WriteOutcome outcome = WriteOutcome::not_applied;
   int retry_count = 0;
   // A replica that acknowledged before a fence may have lost the write, so it is repeated.
   for (std::optional<uint64_t> fence_count; fence_count != rounds_.get_fence_count();) {
@@ -104,13 +108,12 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     const MonotonicTime start_time = get_cached_time();
     const MonotonicTime round_deadline =
         std::min(options.deadline, start_time + kMaxWriteRoundDuration);
-    // The previous round may have sent a queued write since its outcome.
-    if (round) may_be_applied |= round->may_be_applied();
+    // A round may send a queued write until it is released.
+    if (round) outcome = merge_outcomes(outcome, round->get_write_outcome());
     round = rounds_.start_round(plan, mutation, stamp, round_deadline);
     const LogSequence sequence = deliveries_.get_last_submitted_sequence();
     co_await round->wait_for_outcome();
     round->record_wait(options.trace, start_time);
-    may_be_applied |= round->may_be_applied();
     if (round->has_succeeded()) {
       store_.record_acknowledgement(sequence);
       continue;
@@ -130,18 +133,18 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     if ((failure.code != ErrorCode::timeout && failure.code != ErrorCode::overloaded) ||
         get_monotonic_time() >= options.deadline ||
         retry_count > get_max_reconnect_count(replica_map)) {
-      set_stale_write_state(failure, stale_state);
-      if (may_be_applied) mark_outcome_unknown(failure);
-      co_return metrics_.report_failure(std::move(failure));
+      outcome = merge_outcomes(outcome, round->get_write_outcome());
+      co_return add_outcome(metrics_.report_failure(std::move(failure)).error(), outcome,
+                            has_lease);
     }
     fence_count.reset();
   }
   if (!directory_.is_current(replica_map)) [[unlikely]] {
+    outcome = merge_outcomes(outcome, round->get_write_outcome());
     round.reset();
     permit.release();
-    Result<> outcome = co_await repeat_write(mutation, options);
-    if (!outcome) set_stale_write_state(outcome.error(), stale_state);
-    co_return outcome;
+    Result<> status = co_await repeat_write(mutation, options);
+    co_return status ? status : add_outcome(std::move(status.error()), outcome, has_lease);
   }
   if (rounds_.is_bulk_load_active() && round->has_lagging_replica()) {
     co_await round->wait_for_lagging_replicas(options.deadline);

@@ -68,6 +68,12 @@ WriteRound::WriteRound(WriteRoundFactory& factory, const ReplicaPlan& plan, size
   timer_.arm_at(deadline);
 }
 
+Error WriteRound::describe_failure() const {
+  Error failure = quorum_.describe_failure(/*is_write=*/true);
+  failure.merge_outcome(write_outcome_);
+  return failure;
+}
+
 void WriteRound::send_to_replicas(const Mutation& mutation, const MutationStamp& stamp) {
   write_.mutation = mutation;
   write_.metadata.stamp = stamp;
@@ -79,7 +85,7 @@ void WriteRound::send_to_replicas(const Mutation& mutation, const MutationStamp&
   if (const auto sequence = factory_.local_replica_.submit_write(write_, this)) {
     write_.stream_id = factory_.deliveries_.get_own_stream_id();
     write_.stream_sequence = *sequence;
-    may_be_applied_ = true;
+    write_outcome_ = WriteOutcome::unknown;
     mark_attempt_started(attempts_[0]);
   } else {
     record_failure(attempts_[0], sequence.error());
@@ -113,7 +119,7 @@ void WriteRound::send_to_peer(Attempt& attempt) {
         append_sender_versions(output, versions_);
       });
   if (status == rpc::SendStatus::queued) [[likely]] {
-    may_be_applied_ = true;
+    write_outcome_ = WriteOutcome::unknown;
     if (attempt.ticket) {
       factory_.deliveries_.add_report_recipient(replica, write_.stream_id, write_.metadata.peers,
                                                 write_.stream_sequence);

@@ -34,10 +34,10 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
     }
   }
   bool has_succeeded() const { return quorum_.is_reached(); }
-  // False if this core refused the write, and it was sent to no other replica.
-  bool may_be_applied() const { return may_be_applied_; }
+  // `not_applied` if this core refused the write, and has sent it to no other replica so far.
+  WriteOutcome get_write_outcome() const { return write_outcome_; }
   // Returns the error for the client. Requires !has_succeeded().
-  Error describe_failure() const { return quorum_.describe_failure(/*is_write=*/true); }
+  Error describe_failure() const;
   // An error of one of the replicas that count.
   const std::optional<Error>& get_failure_cause() const { return quorum_.get_failure_cause(); }
   // Whether a replica is so far behind those that have acknowledged that the writer should wait.
@@ -101,7 +101,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
   const Replica* awaited_replica_ = nullptr;
   Event has_outcome_;
   Timer timer_;
-  bool may_be_applied_ = false;
+  WriteOutcome write_outcome_ = WriteOutcome::not_applied;
   bool is_released_ = false;
 };
 

@@ -1,12 +1,9 @@
 #include "server/connection/request_executor.h"
 
 #include "cluster/cluster_service.h"
-#include "cql/outdated_schema.h"
 #include "cql/query_processor.h"
 #include "protocol/request.h"
 #include "replication/hot_keys/hot_key_monitor.h"
-#include "replication/messages/stale_write.h"
-#include "replication/routing/quorum.h"
 #include "runtime/heap_pressure.h"
 #include "server/monitoring/table_metrics.h"
 
@@ -33,9 +30,6 @@ constexpr size_t kMaxInspectedBodySize = 64_KiB;
 constexpr size_t kMaxUnsentHandshakeBytes = 4_KiB;
 // A read whose estimate was this many times too small may be executed again.
 constexpr size_t kMaxUnderestimate = 2;
-// Each refusal for stale metadata starts a fetch, so a request is repeated if that takes too long.
-constexpr Duration kReplanInterval = 100ms;
-constexpr Duration kReplanTimeout = 2s;
 
 bool is_read(const cql::Response& response) {
   return response.error_context.operation == OperationKind::read;
@@ -336,14 +330,14 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
         co_return;
       }
       result = co_await processor.execute_statement(std::move(*statement), session,
-                                                    request.parameters, response, arrival);
+                                                    request.parameters, response, {arrival});
     } else {
-      result = co_await processor.execute_request(session, request, response, arrival);
+      result = co_await processor.execute_request(session, request, response, {arrival});
     }
-    if (!result && cql::is_schema_dependent(result.error())) [[unlikely]]
-      result = co_await retry_with_later_schema(request, arrival, result.error(), epoch, response);
-    if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]]
-      result = co_await replan_request(request, arrival, result.error(), epoch, response);
+    if (!result && cql::StatementRunner::can_replan(result.error())) [[unlikely]] {
+      result = co_await services_.statement_runner.replan_request(
+          session, request, {std::move(result.error()), epoch, arrival}, response);
+    }
   }
   finish_request(std::move(state), result);
 }
@@ -385,69 +379,14 @@ DetachedTask RequestExecutor::await_prepared_request(std::unique_ptr<RequestStat
                                                      Task<Result<>> execution) {
   Result<> result = co_await execution;
   if (is_read(state->response)) --unfinished_read_count_;
-  if (!result && cql::is_schema_dependent(result.error())) [[unlikely]] {
+  if (!result && cql::StatementRunner::can_replan(result.error())) [[unlikely]] {
     state->select.reset();
-    result =
-        co_await retry_with_later_schema(state->execute_request, state->request->socket_arrival,
-                                         result.error(), state->metadata_epoch, state->response);
-  }
-  if (!result && result.error().code == ErrorCode::stale_metadata) [[unlikely]] {
-    state->select.reset();
-    result = co_await replan_request(state->execute_request, state->request->socket_arrival,
-                                     result.error(), state->metadata_epoch, state->response);
+    result = co_await services_.statement_runner.replan_request(
+        handshake_.get_session(), state->execute_request,
+        {std::move(result.error()), state->metadata_epoch, state->request->socket_arrival},
+        state->response);
   }
   finish_request(std::move(state), result);
-}
-
-template <typename Request>
-Task<Result<>> RequestExecutor::retry_with_later_schema(const Request& request,
-                                                        cql::ArrivalInterval arrival, Error refusal,
-                                                        uint64_t refused_epoch,
-                                                        cql::Response& response) {
-  CO_RETURN_IF_ERROR(
-      co_await services_.processor.fetch_later_schema(refused_epoch, std::move(refusal)));
-  co_return co_await services_.processor.execute_request(handshake_.get_session(), request,
-                                                         response, arrival);
-}
-
-template <typename Request>
-Task<Result<>> RequestExecutor::replan_request(const Request& request, cql::ArrivalInterval arrival,
-                                               Error refusal, uint64_t refused_epoch,
-                                               cql::Response& response) {
-  const MonotonicTime deadline = get_cached_time() + kReplanTimeout;
-  const OperationKind operation = response.error_context.operation;
-  bool may_be_stored = false;
-  std::vector<Uuid> applied_tables;
-  arrival.applied_tables = &applied_tables;
-  std::vector<std::shared_ptr<const cql::PreparedStatement>> batch_statements;
-  while (true) {
-    if (!response.batch_statements.empty()) {
-      batch_statements = std::exchange(response.batch_statements, {});
-    }
-    applied_tables.insert(applied_tables.end(), response.applied_tables.begin(),
-                          response.applied_tables.end());
-    may_be_stored |=
-        replication::get_stale_write_state(refusal) != replication::StaleWriteState::not_stored;
-    co_await services_.cluster.wait_for_epoch(refused_epoch + 1,
-                                              get_cached_time() + kReplanInterval);
-    co_await services_.processor.recompile_statements(batch_statements);
-    refused_epoch = services_.cluster.get_metadata()->get_epoch();
-    Result<> result = co_await services_.processor.execute_request(handshake_.get_session(),
-                                                                   request, response, arrival);
-    if (result || result.error().code != ErrorCode::stale_metadata ||
-        get_cached_time() >= deadline) {
-      // Clients may have read the refused write from its table before that was dropped. They
-      // repeat a write after Unprepared.
-      if (!result && operation != OperationKind::read &&
-          (may_be_stored || result.error().code != ErrorCode::unprepared) &&
-          !replication::is_outcome_unknown(result.error().code)) {
-        replication::mark_outcome_unknown(result.error());
-        response.error_context.operation = operation;
-      }
-      co_return result;
-    }
-    refusal = std::move(result.error());
-  }
 }
 
 void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const Result<>& result) {

@@ -69,16 +69,6 @@ class RequestExecutor final : private AdmissionQueue::Client {
   void start_prepared_request(Bytes message, std::unique_ptr<RequestState> state);
   DetachedTask await_prepared_request(std::unique_ptr<RequestState> state,
                                       Task<Result<>> execution);
-  // Requires cql::is_schema_dependent(refusal). Executes the request again if this node has missed
-  // a metadata change.
-  template <typename Request>
-  Task<Result<>> retry_with_later_schema(const Request& request, cql::ArrivalInterval arrival,
-                                         Error refusal, uint64_t refused_epoch,
-                                         cql::Response& response);
-  // Executes a request again that was refused with stale_metadata, and so has no visible effect.
-  template <typename Request>
-  Task<Result<>> replan_request(const Request& request, cql::ArrivalInterval arrival, Error refusal,
-                                uint64_t refused_epoch, cql::Response& response);
   // Sends the response, and ends the request.
   void finish_request(std::unique_ptr<RequestState> state, const Result<>& result);
   // Discards the response, and lets the request wait for the memory that it has turned out to need.

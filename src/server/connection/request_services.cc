@@ -12,10 +12,11 @@ constexpr size_t kMaxSpareBodyBytes = 256_KiB;
 }  // namespace
 
 RequestServices::RequestServices(cql::QueryProcessor& query_processor,
-                                 const cluster::ClusterService& cluster_service,
+                                 cluster::ClusterService& cluster_service,
                                  replication::HotKeyMonitor& hot_key_monitor,
                                  CqlServerOptions server_options)
     : processor(query_processor),
+      statement_runner(cluster_service, query_processor),
       pause_detector(query_processor.get_pause_detector()),
       cluster(cluster_service),
       hot_keys(hot_key_monitor),

@@ -5,6 +5,7 @@
 
 #include "cql/execution/select_execution.h"
 #include "cql/session.h"
+#include "cql/statement_runner.h"
 #include "protocol/handshake.h"
 #include "server/admission/admission_queue.h"
 #include "server/admission/frame_receiver.h"
@@ -76,8 +77,7 @@ enum class RefusalScope : uint8_t { none, retrying_clients, all_clients };
 // Ownership: the constructing core, until the process ends.
 class RequestServices {
  public:
-  RequestServices(cql::QueryProcessor& query_processor,
-                  const cluster::ClusterService& cluster_service,
+  RequestServices(cql::QueryProcessor& query_processor, cluster::ClusterService& cluster_service,
                   replication::HotKeyMonitor& hot_key_monitor, CqlServerOptions server_options);
 
   std::unique_ptr<RequestState> acquire_request_state();
@@ -88,6 +88,7 @@ class RequestServices {
   ByteBuffer acquire_body_buffer() { return std::move(spare_body_); }
 
   cql::QueryProcessor& processor;
+  cql::StatementRunner statement_runner;
   cql::PauseDetector& pause_detector;
   const cluster::ClusterService& cluster;
   replication::HotKeyMonitor& hot_keys;

@@ -216,7 +216,7 @@ TEST_F(WrongClockTest, CorrectionValidatesNoTimestampOfTheWrongClock) {
     cql::Response response;
     const protocol::QueryRequest request{kInsert, {.consistency = ConsistencyLevel::all}};
     const Result<> outcome = run_on_node(1, [&](CoreServices& services) {
-      return services.query_processor->execute_request(session, request, response, arrival);
+      return services.query_processor->execute_request(session, request, response, {arrival});
     });
     if (clock_error == 0s) {
       EXPECT_OK(outcome);
