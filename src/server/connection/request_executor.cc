@@ -14,18 +14,6 @@ using cql::StatementKind;
 using protocol::Opcode;
 using protocol::OperationKind;
 
-// The estimated memory of a request in the coordinator, apart from its body and its response.
-constexpr size_t kRequestOverheadBytes = 8_KiB;
-// A result exists as disk blocks or a replica's message, as rows, as a response and as output.
-constexpr size_t kResponseCopyCount = 4;
-// A statement that has had no response yet is assumed to return a full page.
-constexpr size_t kUnknownResponseSize = 1_MiB;
-// A response of this size needs output memory, and a scan reads as much in each step.
-constexpr size_t kMinLargeResponseSize = OutputLimiter::kMinAccountedOutputBytes;
-// A longer QUERY is not compiled twice in order to be classified.
-constexpr size_t kMaxClassifiedQuerySize = 16_KiB;
-// Bounds the temporary copy of a compressed EXECUTE that has not been admitted.
-constexpr size_t kMaxInspectedBodySize = 64_KiB;
 // Bounds the output of a client without credentials.
 constexpr size_t kMaxUnsentHandshakeBytes = 4_KiB;
 // A read whose estimate was this many times too small may be executed again.
@@ -33,33 +21,6 @@ constexpr size_t kMaxUnderestimate = 2;
 
 bool is_read(const cql::Response& response) {
   return response.error_context.operation == OperationKind::read;
-}
-
-size_t find_size_entry(const QueuedRequest& request) {
-  return ResponseSizeEstimator::find_entry(request.header.opcode, request.body,
-                                           request.statement_kind == StatementKind::scan);
-}
-
-// `request` is an uncompressed EXECUTE.
-Bytes read_statement_id(const QueuedRequest& request) {
-  ByteReader reader(get_message(request).value_or(Bytes()));
-  return protocol::read_string(reader);
-}
-
-bool may_return_rows(const QueuedRequest& request) {
-  return request.statement_kind != StatementKind::without_rows &&
-         request.statement_kind != StatementKind::metadata_change;
-}
-
-bool is_long_query(const QueuedRequest& request) {
-  return request.header.opcode == Opcode::query &&
-         get_uncompressed_size(request) > kMaxClassifiedQuerySize;
-}
-
-// Such a request is admitted as ordinary for its compilation, and classified afterwards.
-bool is_unclassified_query(const QueuedRequest& request) {
-  return request.header.opcode == Opcode::query && !request.statement_kind &&
-         !is_long_query(request);
 }
 
 }  // namespace
@@ -94,48 +55,7 @@ void RequestExecutor::submit_request(std::unique_ptr<QueuedRequest> request) {
 }
 
 const HeavyKey* RequestExecutor::find_heavy_key(const QueuedRequest& queued) {
-  if (!services_.hot_keys.has_heavy_key() || queued.header.opcode != Opcode::execute ||
-      is_compressed(queued)) [[likely]] {
-    return nullptr;
-  }
-  const Result<Bytes> message = get_message(queued);
-  protocol::ExecuteRequest request;
-  if (!message || !protocol::decode_request(*message, request)) return nullptr;
-  ByteBuffer buffer;
-  const std::optional<cql::PartitionAccess> access =
-      services_.processor.find_partition(request, buffer);
-  if (!access || !services_.hot_keys.is_heavy(access->key.table_id, access->key.token)) {
-    return nullptr;
-  }
-  HeavyKey& key = services_.heavy_key;
-  key.table_id = access->key.table_id;
-  key.token = access->key.token;
-  key.bytes = access->key.bytes;
-  key.is_write = access->is_write;
-  return &key;
-}
-
-std::optional<StatementKind> RequestExecutor::find_statement_kind(const QueuedRequest& request) {
-  if (request.header.opcode != Opcode::execute) return StatementKind::without_rows;
-  if (is_compressed(request)) return std::nullopt;
-  return services_.processor.find_statement_kind(read_statement_id(request));
-}
-
-std::optional<size_t> RequestExecutor::estimate_response_size(const QueuedRequest& request) const {
-  if (!may_return_rows(request)) return 0;
-  if (request.known_response_size != 0) return request.known_response_size;
-  return services_.response_sizes.estimate_size(find_size_entry(request));
-}
-
-void RequestExecutor::record_response_size(const RequestState& state, bool is_successful) {
-  // A long QUERY is admitted by its estimate, before its kind is known.
-  if (!may_return_rows(*state.request) && !is_long_query(*state.request)) return;
-  const cql::Response& response = state.response;
-  const size_t read_bytes = is_read(response) ? response.trace.max_read_bytes : 0;
-  if (is_successful || read_bytes > state.expected_response_size) {
-    services_.response_sizes.record_size(state.size_entry,
-                                         std::max(read_bytes, response.body.size()));
-  }
+  return services_.classifier.find_heavy_key(queued);
 }
 
 RequestClass RequestExecutor::classify_request(QueuedRequest& request) {
@@ -143,47 +63,14 @@ RequestClass RequestExecutor::classify_request(QueuedRequest& request) {
   if (request.header.opcode != Opcode::execute && !request.keyspace) {
     request.keyspace = handshake_.get_session().keyspace;
   }
-  if (request.header.opcode != Opcode::query) request.statement_kind = find_statement_kind(request);
-  const RequestClass request_class = select_request_class(request);
-  // PREPARE requests are ordinary, so any number of them can overtake this request.
-  if (request_class != RequestClass::ordinary && request.header.opcode == Opcode::execute &&
-      !is_compressed(request)) {
-    request.statement_reservation =
-        services_.processor.reserve_statement(read_statement_id(request));
-  }
-  return request_class;
-}
-
-RequestClass RequestExecutor::select_request_class(const QueuedRequest& request) const {
-  if (request.statement_kind == StatementKind::scan) return RequestClass::scan;
-  if (request.statement_kind == StatementKind::metadata_change)
-    return RequestClass::metadata_change;
-  // A long QUERY may be a write. Behind slow reads it would hold frame memory that all classes
-  // need.
-  if (!request.statement_kind && request.header.opcode == Opcode::query) {
-    return RequestClass::ordinary;
-  }
-  // A compressed EXECUTE of unknown kind is probably a write, which later ones should not overtake.
-  const size_t default_size = request.statement_kind ? kUnknownResponseSize : 0;
-  return estimate_response_size(request).value_or(default_size) < kMinLargeResponseSize
-             ? RequestClass::ordinary
-             : RequestClass::large;
+  return services_.classifier.classify_request(request);
 }
 
 size_t RequestExecutor::prepare_request(const QueuedRequest& request) {
-  std::optional<size_t> estimate = estimate_response_size(request);
-  if (is_unclassified_query(request) && estimate.value_or(SIZE_MAX) >= kMinLargeResponseSize) {
-    estimate = 0;
-  }
-  output_limiter_.suspend_client_if_needed(request.request_class, estimate.value_or(0));
-  const size_t response_size =
-      std::max(estimate.value_or(kUnknownResponseSize),
-               request.request_class == RequestClass::scan ? kMinLargeResponseSize : 0);
+  const RequestClassifier::MemoryEstimate estimate = services_.classifier.estimate_memory(request);
+  output_limiter_.suspend_client_if_needed(request.request_class, estimate.response_bytes);
   // The estimates of the executing requests may have been too low, and so may this one.
-  if (is_heap_exhausted()) [[unlikely]]
-    return SIZE_MAX;
-  return get_uncompressed_size(request) + kRequestOverheadBytes +
-         kResponseCopyCount * response_size;
+  return is_heap_exhausted() ? SIZE_MAX : estimate.total_bytes;
 }
 
 void RequestExecutor::execute_request(std::unique_ptr<QueuedRequest> request,
@@ -215,24 +102,7 @@ void RequestExecutor::reject_request(const QueuedRequest& request, const HeavyKe
 }
 
 Duration RequestExecutor::find_timeout(const QueuedRequest& request) {
-  // Drivers fail all executions of a statement that they could not prepare.
-  if (request.header.opcode == Opcode::prepare) return Duration::max();
-  if (request.header.opcode != Opcode::execute) return services_.processor.get_default_timeout();
-  Bytes body = request.body.view();
-  ByteBuffer decompressed_body;
-  if (is_compressed(request)) {
-    // The default could be shorter than its USING TIMEOUT.
-    if (!protocol::decompress_body(body, kMaxInspectedBodySize, decompressed_body)) {
-      return Duration::max();
-    }
-    body = decompressed_body.view();
-  }
-  const Result<protocol::FrameBody> parts = protocol::split_frame_body(request.header, body);
-  protocol::ExecuteRequest execute;
-  if (parts && protocol::decode_request(parts->message, execute)) {
-    return services_.processor.find_timeout(execute);
-  }
-  return services_.processor.get_default_timeout();
+  return services_.classifier.find_timeout(request);
 }
 
 void RequestExecutor::expire_request(const QueuedRequest& request) {
@@ -245,11 +115,6 @@ void RequestExecutor::expire_request(const QueuedRequest& request) {
   pending_tasks_.mark_done();
 }
 
-void RequestExecutor::store_estimate(RequestState& state) const {
-  state.size_entry = find_size_entry(*state.request);
-  state.expected_response_size = estimate_response_size(*state.request).value_or(0);
-}
-
 void RequestExecutor::assign_timestamps(QueuedRequest& request) {
   const auto may_write = [](std::optional<StatementKind> kind) {
     return !kind || kind == StatementKind::without_rows;
@@ -258,7 +123,7 @@ void RequestExecutor::assign_timestamps(QueuedRequest& request) {
   while (request.frame_order_node.is_linked()) {
     QueuedRequest& oldest = requests_without_timestamp_.pop_front().request;
     if (&oldest == &request || oldest.header.opcode == Opcode::query ||
-        may_write(find_statement_kind(oldest))) {
+        may_write(services_.classifier.find_statement_kind(oldest))) {
       services_.processor.assign_timestamp(handshake_.get_session(), oldest.socket_arrival);
     }
   }
@@ -273,7 +138,7 @@ Result<> RequestExecutor::start_request(std::unique_ptr<RequestState>& state) {
     return make_error(ErrorCode::not_ready, "the node is draining; send requests to another node");
   }
   QueuedRequest& request = *state->request;
-  store_estimate(*state);
+  state->size_estimate = services_.classifier.get_size_estimate(request);
   RETURN_IF_ERROR(decompress_request(request, services_.options.max_frame_size));
   // The admission permit covers the body from here on.
   request.frame_permit.release();
@@ -319,7 +184,7 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
         co_return;
       }
       QueuedRequest& queued = *state->request;
-      const bool needs_classification = is_unclassified_query(queued);
+      const bool needs_classification = RequestClassifier::is_unclassified_query(queued);
       queued.statement_kind = cql::get_statement_kind(**statement);
       // Only these can return to the queue.
       if (queued.statement_kind != StatementKind::without_rows) {
@@ -392,11 +257,12 @@ DetachedTask RequestExecutor::await_prepared_request(std::unique_ptr<RequestStat
 void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const Result<>& result) {
   cql::Response& response = state->response;
   const QueuedRequest& request = *state->request;
-  record_response_size(*state, result.has_value());
+  services_.classifier.record_response_size(request, state->size_estimate, response,
+                                            result.has_value());
   if (result) [[likely]] {
     if (output_limiter_.would_exceed_limit(response.body.size()) && is_read(response) &&
         request.known_response_size == 0 &&
-        response.body.size() > kMaxUnderestimate * state->expected_response_size) [[unlikely]] {
+        response.body.size() > kMaxUnderestimate * state->size_estimate.bytes) [[unlikely]] {
       state->request->known_response_size = response.body.size();
       services_.metrics.requeued_reads.increment();
       return requeue_request(std::move(state));

@@ -48,14 +48,6 @@ class RequestExecutor final : private AdmissionQueue::Client {
   Duration find_timeout(const QueuedRequest& request) override;
   void expire_request(const QueuedRequest& request) override;
 
-  // `request` is not a QUERY. Returns nothing if it is a compressed EXECUTE.
-  std::optional<cql::StatementKind> find_statement_kind(const QueuedRequest& request);
-  RequestClass select_request_class(const QueuedRequest& request) const;
-  // Of the response, or of the largest partition read if that is more. Nothing: it is unknown.
-  std::optional<size_t> estimate_response_size(const QueuedRequest& request) const;
-  void store_estimate(RequestState& state) const;
-  void record_response_size(const RequestState& state, bool is_successful);
-
   // Call when the execution of `request` starts. If it may write, the requests that it has
   // overtaken get their timestamps first, so that writes and list appends take effect in the order
   // of their frames.

@@ -10,9 +10,9 @@
 #include "server/admission/admission_queue.h"
 #include "server/admission/frame_receiver.h"
 #include "server/admission/rejection_frames.h"
-#include "server/admission/response_size_estimator.h"
 #include "server/connection/cql_metrics.h"
 #include "server/connection/output_limiter.h"
+#include "server/connection/request_classifier.h"
 #include "server/slow_request_log.h"
 
 namespace widecore::security {
@@ -60,8 +60,7 @@ struct RequestState final : cql::RequestListener {
   RequestExecutor* executor = nullptr;
   std::unique_ptr<AdmissionQueue::Request> request;
   AdmissionQueue::Permit permit;
-  size_t size_entry = 0;              // In RequestServices::response_sizes.
-  size_t expected_response_size = 0;  // At the admission. 0 if it was unknown.
+  RequestClassifier::SizeEstimate size_estimate;  // At the admission.
   MonotonicTime start_time;
   cql::Response response;
   // Of an EXECUTE request.
@@ -96,8 +95,7 @@ class RequestServices {
   AdmissionQueue admission;
   FrameReceiver frame_receiver{options.max_frame_size};
   OutputMemory output_memory{options.request_memory_bytes, frame_receiver};
-  ResponseSizeEstimator response_sizes;
-  HeavyKey heavy_key;  // Of the request that is being enqueued.
+  RequestClassifier classifier{processor, hot_keys};
   WaitGroup requests_in_flight;
   RefusalScope refusal_scope = RefusalScope::none;
   const RejectionFrames rejection_frames;
