@@ -170,6 +170,36 @@ TEST(ErrorTest, WriteTimeoutMatchesTheSpecifiedLayout) {
   EXPECT_EQ(error.replicas.received, 1);
 }
 
+Error transmit_error(const Error& error, OperationKind operation) {
+  ByteBuffer frame;
+  append_error_frame(frame, 1, error, {.operation = operation, .accepts_rate_limit_error = true});
+  return decode_error(get_body(frame, Opcode::error));
+}
+
+TEST(ErrorTest, WriteThatMayBeAppliedIsNeverDenied) {
+  for (uint8_t index = 0; index <= std::to_underlying(ErrorCode::function_failure); ++index) {
+    const Error error{static_cast<ErrorCode>(index), "f() failed", {}, WriteOutcome::unknown};
+    for (const OperationKind operation :
+         {OperationKind::write, OperationKind::unlogged_batch, OperationKind::batch_log}) {
+      EXPECT_THAT(transmit_error(error, operation).code,
+                  testing::AnyOf(ErrorCode::timeout, ErrorCode::replica_failure));
+    }
+    EXPECT_EQ(transmit_error(error, OperationKind::logged_batch).code, ErrorCode::timeout);
+  }
+  EXPECT_EQ(transmit_error({ErrorCode::overloaded}, OperationKind::write).code,
+            ErrorCode::overloaded);
+}
+
+TEST(ErrorTest, UnavailableHasFewerLiveReplicasThanRequired) {
+  const Error uncounted = transmit_error({ErrorCode::unavailable}, OperationKind::other);
+  EXPECT_EQ(uncounted.replicas.required, 1);
+  EXPECT_EQ(uncounted.replicas.received, 0);
+  const Error counted = transmit_error({ErrorCode::unavailable, "", {.required = 3, .received = 2}},
+                                       OperationKind::read);
+  EXPECT_EQ(counted.replicas.required, 3);
+  EXPECT_EQ(counted.replicas.received, 2);
+}
+
 TEST(ErrorTest, RateLimitErrorNeedsNegotiation) {
   for (const bool is_accepted : {false, true}) {
     ByteBuffer frame;
