@@ -8,7 +8,7 @@ namespace widecore::server {
 struct CqlMetrics {
   static Histogram& register_latency_histogram(std::string operation) {
     return register_histogram("widecore_cql_request_latency_seconds",
-                              "Time from the admission of a CQL request to its response.",
+                              "Time from the arrival of a CQL request to its response.",
                               {{"operation", std::move(operation)}});
   }
 

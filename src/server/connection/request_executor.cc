@@ -300,7 +300,11 @@ void RequestExecutor::record_latency(const RequestState& state, const Result<>& 
   Histogram& histogram = operation == OperationKind::read           ? metrics.read_latency
                          : operation <= OperationKind::logged_batch ? metrics.write_latency
                                                                     : metrics.other_latency;
-  const Duration latency = get_monotonic_time() - state.start_time;
+  const MonotonicTime now = get_monotonic_time();
+  // `socket_arrival` covers the time in a backlogged socket, and the earlier turns in the queue.
+  const MonotonicTime arrival_time =
+      std::min(state.request->arrival_time, state.request->socket_arrival.latest);
+  const Duration latency = now - arrival_time;
   histogram.record_value(to_microseconds(latency));
   ++request_count_;
   if (const TableId table_id = state.response.trace.table_id;
@@ -308,10 +312,9 @@ void RequestExecutor::record_latency(const RequestState& state, const Result<>& 
     services_.options.table_metrics->record_request(table_id, operation != OperationKind::read,
                                                     latency, !result);
   }
-  const Duration queue_time = state.start_time - state.request->arrival_time;
-  if (services_.slow_requests.is_slow(queue_time + latency)) [[unlikely]] {
-    services_.slow_requests.record_request(
-        {queue_time, latency, state.response, result, socket_.get_remote_address()});
+  if (services_.slow_requests.is_slow(latency)) [[unlikely]] {
+    services_.slow_requests.record_request({state.start_time - arrival_time, now - state.start_time,
+                                            state.response, result, socket_.get_remote_address()});
   }
 }
 

@@ -50,7 +50,7 @@ void TableMetrics::register_series(const std::string& name, Series& series) {
     const MetricLabels labels = {{"table", name}, {"operation", index == 0 ? "read" : "write"}};
     series.latencies[index] =
         &register_histogram("widecore_table_request_latency_seconds",
-                            "The time from admission to response, by table.", labels);
+                            "The time from arrival to response, by table.", labels);
     series.error_counts[index] = &register_counter(
         "widecore_table_request_errors_total", "Admitted requests that failed, by table.", labels);
   }

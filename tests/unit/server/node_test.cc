@@ -13,6 +13,7 @@
 #include "security/secrets.h"
 #include "server/admin/admin_client.h"
 #include "server/authenticator.h"
+#include "server/connection/cql_metrics.h"
 #include "support/coroutine_test.h"
 
 namespace widecore::server {
@@ -271,6 +272,21 @@ TEST_F(NodeTest, ClientThatDoesNotReadIsPausedAndThenDisconnected) {
   simulation_.run_for(1min);
   EXPECT_EQ(read_metric("widecore_cql_connections"), 0);
   run_client([&]() -> Task<> { co_return socket.close(); });
+}
+
+TEST_F(NodeTest, RequestLatencyIncludesTheWaitForAdmission) {
+  constexpr int kRequestCount = 30'000;
+  start_nodes(1);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    for (int stream = 0; stream < kRequestCount; ++stream) send_query(socket, kLocalQuery, stream);
+    co_await sleep_for(2s);
+    for (int count = 0; count < kRequestCount; ++count)
+      CO_ASSERT_TRUE(co_await read_result(socket));
+  });
+  const uint64_t max_latency_us = simulation_.run_task(
+      *machines_[0], [] { return CqlMetrics::register_latency_histogram("read").get_max(); });
+  EXPECT_GE(max_latency_us, to_microseconds(1s));
 }
 
 TEST_F(NodeTest, UnderestimatedReadsWaitForOutputMemoryAndAllComplete) {
