@@ -19,12 +19,12 @@ Task<Result<>> StatementRunner::run_replan_loop(
   uint64_t refused_epoch = first.metadata_epoch;
   MonotonicTime deadline = kNoDeadline;
   WriteOutcome outcome = WriteOutcome::not_applied;
-  protocol::OperationKind applied_operation = response.error_context.operation;
+  protocol::OperationKind operation = response.error_context.operation;
   std::vector<Uuid> applied_tables;
   std::vector<std::shared_ptr<const PreparedStatement>> batch_statements;
   for (bool is_first_failure = true; !status; is_first_failure = false) {
     const Error& error = status.error();
-    if (error.may_be_applied()) applied_operation = response.error_context.operation;
+    if (error.may_be_applied()) operation = response.error_context.operation;
     outcome = merge_outcomes(outcome, error.outcome);
     if (error.retry_action == RetryAction::refresh_schema && is_first_failure) {
       CO_RETURN_IF_ERROR(co_await fetch_later_schema(cluster_, refused_epoch, error));
@@ -43,11 +43,15 @@ Task<Result<>> StatementRunner::run_replan_loop(
     refused_epoch = cluster_.get_metadata()->get_epoch();
     status = co_await execute({first.arrival, applied_tables});
   }
+  if (status || deadline == kNoDeadline || operation == protocol::OperationKind::read)
+    co_return status;
   // Clients may have read an earlier execution's write, even if its table has been dropped since.
-  if (!status && outcome != WriteOutcome::not_applied) {
-    status.error().merge_outcome(outcome);
-    response.error_context.operation = applied_operation;
+  // A write that has overlapped a schema change is denied only if its client must prepare it again.
+  if (status.error().code != ErrorCode::unprepared) {
+    outcome = merge_outcomes(outcome, WriteOutcome::unknown);
   }
+  status.error().merge_outcome(outcome);
+  response.error_context.operation = operation;
   co_return status;
 }
 

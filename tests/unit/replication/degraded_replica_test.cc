@@ -282,7 +282,7 @@ TEST_F(DegradedReplicaTest, OverloadedWriteIsNotSentFromTheResendQueue) {
     const Result<> result = co_await cluster.get_node(0).coordinators[0]->write(
         cluster.get_replica_map(), {make_partition_key(key), row},
         ReplicaCluster::make_options(ConsistencyLevel::quorum));
-    if (get_error_code(result) == ErrorCode::overloaded) refused_keys.push_back(key);
+    if (!result && !result.error().may_be_applied()) refused_keys.push_back(key);
   };
   cluster.simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
     WaitGroup writers;
