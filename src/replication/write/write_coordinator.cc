@@ -68,9 +68,10 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   if (!local_replica_.get_recovery_hooks().can_join_write_quorums(mutation.key.table_id,
                                                                   mutation.key.token) &&
       !is_single_replica_level(options.consistency)) [[unlikely]] {
-    co_return make_error(ErrorCode::not_ready,
-                         "the disk of this node may be an old copy, and the replicas that can "
-                         "verify it are unreachable");
+    co_return std::unexpected(Error{.code = ErrorCode::not_ready,
+                                    .message = "the disk of this node may be an old copy, and the "
+                                               "replicas that can verify it are unreachable",
+                                    .retry_action = RetryAction::resend});
   }
   const cluster::Epoch planned_epoch = cluster_.get_metadata()->get_epoch();
   const SchemaLeases::Write lease_write{replica_map, mutation.key, plan, options};
