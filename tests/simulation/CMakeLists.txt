@@ -9,7 +9,10 @@ add_test(NAME SimulationReplay COMMAND widecore_simulation --seeds 101-120 --job
 add_test(NAME SimulationRefusals
          COMMAND widecore_simulation --seeds 1-30 --jobs 2 --require-reply-coverage
                  --only table_change,write_overload,batch_outage,disk_exhaustion)
+add_test(NAME SimulationLargePartitions
+         COMMAND widecore_simulation --seeds 1-16 --jobs 2 --require-coverage
+                 --only large_partition_copy)
 # COST starts them first. Otherwise they wait for two free slots until all other tests have ended.
-set_tests_properties(SimulationSeeds SimulationReplay SimulationRefusals
+set_tests_properties(SimulationSeeds SimulationReplay SimulationRefusals SimulationLargePartitions
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 1000)
 set_tests_properties(SimulationSeeds PROPERTIES PROCESSORS ${job_count})

@@ -109,6 +109,17 @@ TEST_F(HistoryTest, ValueExpiresNeitherEarlyNorLateAndHidesOlderOnes) {
   EXPECT_FALSE(accepts_read(kQuorum, permanent));
 }
 
+TEST_F(HistoryTest, ClockErrorAffectsOnlyTheExpiryInItsPeriod) {
+  const WriteId permanent = complete_write(kQuorum);
+  const WriteId expiring = complete_write(kQuorum, false, 10s);
+  history.begin_clock_error(advance_time());
+  EXPECT_TRUE(accepts_read(kQuorum, kAbsent));
+  EXPECT_FALSE(accepts_read(kQuorum, permanent));
+  history.end_clock_error(advance_time());
+  EXPECT_FALSE(accepts_read(kQuorum, kAbsent));
+  EXPECT_TRUE(accepts_read(kQuorum, expiring));
+}
+
 TEST_F(HistoryTest, AtomicReadMustShowAllCellsOfAWriteOrNone) {
   constexpr CellIndex kOtherCell = get_cell_index({1, 0}, 0);
   const auto accepts_cells = [this](std::optional<WriteId> writer,

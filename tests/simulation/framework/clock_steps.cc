@@ -62,9 +62,17 @@ void correct_initial_clock_errors(SimulatedCluster& cluster, const Settings& set
 
 Result<> step_clocks(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings) {
   Random& random = cluster.get_simulation().get_random();
-  const auto write_cold_keys = [&](Duration duration) {
-    return faults.write_cold_keys_until(duration, [] { return false; });
+  const auto get_time = [&] {
+    return kSimulationStartTime + cluster.get_simulation().get_elapsed_time();
   };
+  const auto send_requests = [&](Duration duration) -> Result<> {
+    for (int count = 0; count < 2; ++count) {
+      faults.run_burst({.window = 20ms, .request_count = 8});
+      RETURN_IF_ERROR(faults.write_cold_keys_until(duration / 2, [] { return false; }));
+    }
+    return {};
+  };
+  faults.get_history().begin_clock_error(get_time());
   for (int64_t step_count = random.draw_between(1, 3); step_count > 0; --step_count) {
     const Duration error = draw_duration(random, 2s, 1000h);
     const bool is_forward = random.draw_bool(0.7);
@@ -76,14 +84,15 @@ Result<> step_clocks(FaultInjector& faults, SimulatedCluster& cluster, const Set
       cluster.get_machine(node).kill_process();
       cluster.start_node(node);
     }
-    RETURN_IF_ERROR(write_cold_keys(draw_duration(random, 300ms, 6s)));
+    RETURN_IF_ERROR(send_requests(draw_duration(random, 300ms, 6s)));
     for (const size_t node : cluster.list_active_nodes()) {
       faults.inject_fault(FaultKind::compaction, node);
     }
     RETURN_IF_ERROR(check_purge_times(cluster, settings));
   }
   set_clock_errors(cluster, 0s);
-  return write_cold_keys(draw_duration(random, 10ms, kComparisonDuration));
+  faults.get_history().end_clock_error(get_time() + kComparisonDuration);
+  return send_requests(draw_duration(random, 10ms, kComparisonDuration));
 }
 
 }  // namespace widecore::simulation

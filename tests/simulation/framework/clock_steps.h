@@ -12,8 +12,8 @@ void set_initial_clock_errors(SimulatedCluster& cluster, const Settings& setting
 void correct_initial_clock_errors(SimulatedCluster& cluster, const Settings& settings);
 
 // Steps some or all wall clocks by up to weeks, several times, while nodes restart and compact and
-// cold keys are written. It then corrects the clocks. No request with a TTL may be pending, because
-// its coordinator's clock decides the expiry.
+// clients read and write. It then corrects the clocks. No request of InsertWorkload may be pending,
+// because its checks know no clock errors.
 // Errors: internal: a purge time or fence is ahead of the real time.
 Result<> step_clocks(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings);
 

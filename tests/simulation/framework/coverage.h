@@ -2,10 +2,12 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <utility>
 
 #include "base/result.h"
+#include "simulation/framework/settings.h"
 
 namespace widecore::simulation {
 
@@ -14,16 +16,25 @@ struct CoverageProbe {
   std::string_view description;
   std::string_view metric_name;
   std::string_view protocol_label = {};
+  // Set if the event is too rare in the default mixture. Only a run of this kind then requires it.
+  std::optional<FaultKind> fault_kind = {};
 };
 
-inline constexpr std::array<CoverageProbe, 17> kCoverageProbes = {{
+inline constexpr std::array<CoverageProbe, 18> kCoverageProbes = {{
     {"local tracked reads", "widecore_coordinator_reads_total", "tracked_local"},
     {"remote tracked reads", "widecore_coordinator_reads_total", "tracked_remote"},
     {"hedges", "widecore_coordinator_hedges_total"},
     {"coalesced reads", "widecore_coordinator_coalesced_reads_total"},
     {"read repairs", "widecore_coordinator_read_repairs_total"},
     {"read views", "widecore_coordinator_read_views_total"},
-    {"read repair copies", "widecore_coordinator_read_repair_copies_total"},
+    {"read repair copies",
+     "widecore_coordinator_read_repair_copies_total",
+     {},
+     FaultKind::large_partition_copy},
+    {"staged SSTables",
+     "widecore_repair_staged_sstables_total",
+     {},
+     FaultKind::large_partition_copy},
     {"replayed writes", "widecore_catch_up_replayed_writes_total"},
     {"skipped duplicates", "widecore_catch_up_duplicate_writes_total"},
     {"replayed batches", "widecore_cql_replayed_batches_total"},

@@ -243,6 +243,8 @@ Result<> DiskLossInjector::roll_back_beside_lagging_nodes() {
   }
   simulation_.run_for(draw_duration(random_, 1ms, 8s));
   faults_.get_cold_keys().start_writes(kLostKeyCount, affected_node_);
+  // The old disk then lacks a committed entry of the metadata log too.
+  if (random_.draw_bool(0.5)) faults_.inject_fault(FaultKind::schema_change, affected_node_);
   faults_.run_burst({.window = 4 * settings_.get_operation_latency(), .write_fraction = 1});
   simulation_.run_for(16 * settings_.get_operation_latency() + draw_duration(random_, 1ms, 3s));
 
@@ -260,6 +262,7 @@ Result<> DiskLossInjector::roll_back_beside_lagging_nodes() {
   cluster_.start_node(affected_node_);
   // After a short delay, a holder starts at the same time as the old disk.
   simulation_.run_for(draw_element<Duration>(random_, {1ms, 1s, 8s, 14s}));
+  if (random_.draw_bool(0.5)) faults_.inject_fault(FaultKind::schema_change, affected_node_);
   cluster_.end_isolations();
   for (const size_t node : holders) faults_.keep_node_down(node);
   return {};

@@ -20,8 +20,8 @@ constexpr int kKeysPerInterval = 2;
 // One fault of these kinds takes about as long as all other rounds of a seed.
 int get_max_count_per_seed(FaultKind kind) {
   using enum FaultKind;
-  if (kind == batch_outage || kind == cancelled_replacement) return 1;
-  if (kind == clock_step) return 2;
+  if (kind == batch_outage || kind == cancelled_replacement || kind == legacy_key_move) return 1;
+  if (kind == clock_step || kind == large_partition_copy) return 2;
   if (kind == suspension || kind == write_overload || kind == disk_exhaustion || kind == disk_clone)
     return 3;
   return kind == table_change ? 6 : std::numeric_limits<int>::max();
@@ -55,18 +55,18 @@ Result<> FaultInjector::advance_round() {
   ++fault_count_;
   if (kind == FaultKind::clock_step) {
     log_info("round {}: clock_step", round_);
-    const auto is_idle = [&] {
-      return workload_.get_pending_count() + inserts_.get_pending_count() == 0;
-    };
+    const auto is_idle = [&] { return inserts_.get_pending_count() == 0; };
     if (!simulation_.run_until(is_idle, 10 * settings_.request_timeout)) return {};
     return step_clocks(*this, cluster_, settings_);
   }
+  if (kind == FaultKind::legacy_key_move) return legacy_key_move_.run_move();
   if (kind == FaultKind::address_reuse) return addresses_.reuse_address();
   if (kind == FaultKind::cancelled_replacement)
     return cancel_replacement(*this, cluster_, settings_);
   if (is_disk_loss(kind) || kind == FaultKind::replica_divergence ||
-      kind == FaultKind::suspension || kind == FaultKind::table_change ||
-      kind == FaultKind::disk_exhaustion || kind == FaultKind::batch_outage) {
+      kind == FaultKind::large_partition_copy || kind == FaultKind::suspension ||
+      kind == FaultKind::table_change || kind == FaultKind::disk_exhaustion ||
+      kind == FaultKind::batch_outage) {
     log_info("round {}: {}", round_, get_fault_name(kind));
     if (kind == FaultKind::table_change) return table_changer_.inject_change();
     if (kind == FaultKind::disk_exhaustion) return exhaust_disk();
@@ -75,6 +75,7 @@ Result<> FaultInjector::advance_round() {
     if (kind == FaultKind::suspension) return suspend_node(*this, cluster_, settings_);
     if (kind == FaultKind::batch_outage) stop_nodes_during_batches(cluster_, inserts_, settings_);
     if (kind == FaultKind::replica_divergence) diverge_replicas(*this, cluster_, settings_);
+    if (kind == FaultKind::large_partition_copy) copy_large_partition(*this, cluster_, settings_);
     return {};
   }
   const size_t node = random_.draw_below(cluster_.get_node_count());

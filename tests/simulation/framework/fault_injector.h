@@ -7,6 +7,7 @@
 #include "simulation/framework/address_injector.h"
 #include "simulation/framework/cold_key_workload.h"
 #include "simulation/framework/disk_loss_injector.h"
+#include "simulation/framework/legacy_key_move.h"
 #include "simulation/framework/simulated_cluster.h"
 #include "simulation/framework/table_changer.h"
 #include "simulation/framework/topology_operator.h"
@@ -49,6 +50,9 @@ class FaultInjector {
 
   DiskLossInjector& get_disk_losses() { return disk_losses_; }
   TopologyOperator& get_topology_operator() { return topology_operator_; }
+  LegacyKeyMove& get_legacy_key_move() { return legacy_key_move_; }
+  const LegacyKeyMove& get_legacy_key_move() const { return legacy_key_move_; }
+  Workload& get_workload() { return workload_; }
   History& get_history() { return workload_.get_history(); }
   ColdKeyWorkload& get_cold_keys() { return cold_keys_; }
   size_t get_fault_count() const { return fault_count_; }
@@ -82,6 +86,7 @@ class FaultInjector {
   TopologyOperator topology_operator_{cluster_, settings_};
   DiskLossInjector disk_losses_{*this, cluster_, workload_, settings_};
   TableChanger table_changer_;
+  LegacyKeyMove legacy_key_move_{*this, cluster_, settings_};
   AddressInjector addresses_{*this, cluster_, settings_};
 };
 

@@ -41,6 +41,12 @@ Result<> History::reject_write(WriteId id) {
   return make_error(ErrorCode::internal, "a rejected write was read: {}", describe_write(id));
 }
 
+bool History::has_clock_error(MonotonicTime start, MonotonicTime end) const {
+  return std::ranges::any_of(clock_error_periods_, [&](const auto& period) {
+    return period.first <= end && start <= period.second;
+  });
+}
+
 bool History::can_explain(const Version& version, const Observation& observation,
                           MonotonicTime start, MonotonicTime end) const {
   const auto& [write, acknowledgement_time, is_rejected, was_observed] = writes_[version.writer];
@@ -48,6 +54,10 @@ bool History::can_explain(const Version& version, const Observation& observation
   if (version.is_tombstone) return !observation.is_live;
   if (observation.writer && observation.writer != version.writer) return false;
   if (write.ttl == 0s) return observation.is_live;
+  if (has_clock_error(start, end) ||
+      has_clock_error(write.start_time, acknowledgement_time.value_or(end))) {
+    return true;
+  }
   // One coordinator's clock sets the expiry, in whole seconds, and another's judges it.
   const Duration tolerance = 2 * options_.max_clock_skew + 1s;
   if (!observation.is_live) return end >= write.start_time + write.ttl - tolerance;

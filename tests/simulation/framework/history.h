@@ -100,6 +100,13 @@ class History {
   }
   void end_superseded_copy(MonotonicTime time) { superseded_periods_.back().second = time; }
 
+  // Between the two calls, the clocks of servers may have any error. A read in that time may show
+  // any value with a TTL as live or expired, and a write in it may get any expiry.
+  void begin_clock_error(MonotonicTime time) {
+    clock_error_periods_.emplace_back(time, MonotonicTime::max());
+  }
+  void end_clock_error(MonotonicTime time) { clock_error_periods_.back().second = time; }
+
   size_t get_write_count() const { return writes_.size(); }
 
  private:
@@ -126,6 +133,7 @@ class History {
   };
 
   int64_t get_timestamp(WriteId id) const { return writes_[id].write.timestamp; }
+  bool has_clock_error(MonotonicTime start, MonotonicTime end) const;
   bool can_explain(const Version& version, const Observation& observation, MonotonicTime start,
                    MonotonicTime end) const;
   // The oldest write, not older than `bound`, that explains `observation`.
@@ -140,6 +148,7 @@ class History {
   const HistoryOptions options_;
   std::vector<WriteRecord> writes_;
   std::vector<std::pair<MonotonicTime, MonotonicTime>> superseded_periods_;
+  std::vector<std::pair<MonotonicTime, MonotonicTime>> clock_error_periods_;
   std::vector<std::vector<CellHistory>> cells_;  // By partition and CellIndex.
 };
 

@@ -112,8 +112,12 @@ int run_seeds(const RunOptions& options) {
     lacks_coverage |= is_required && count == 0;
   };
   for (size_t index = 0; index < kCoverageProbes.size(); ++index) {
-    add_count(totals.coverage_counts[index], kCoverageProbes[index].description,
-              options.requires_coverage);
+    const CoverageProbe& probe = kCoverageProbes[index];
+    const bool is_expected = options.faults.is_exact
+                                 ? std::ranges::count(options.faults.kinds, probe.fault_kind) != 0
+                                 : !probe.fault_kind;
+    add_count(totals.coverage_counts[index], probe.description,
+              options.requires_coverage && is_expected);
   }
   for (size_t index = 0; index < kClientEventDescriptions.size(); ++index) {
     add_count(totals.client_event_counts[index], kClientEventDescriptions[index],

@@ -2,10 +2,10 @@
 
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
-#include "convergence/recovery/recovery_gate.h"
 #include "model/merge.h"
 #include "model/partition_transform.h"
 #include "runtime/unix_time.h"
+#include "simulation/framework/replica_inspector.h"
 #include "simulation/framework/statements.h"
 #include "storage/store.h"
 
@@ -55,14 +55,6 @@ WallSeconds find_last_dropped_expiry(Bytes partition) {
     for (Cell cell; cells.read_next(cell);) add_item(cell.liveness);
   }
   return expiry;
-}
-
-bool is_serving_replica(server::CoreServices& services, const PartitionKey& key) {
-  const cluster::ClusterMetadata& metadata = *services.cluster->get_metadata();
-  return !metadata.get_topology().transition &&
-         std::ranges::count(metadata.find_replica_map(kKeyspace)->get_replicas(key.token),
-                            metadata.get_local_node_id()) != 0 &&
-         services.recovery_gate->can_serve_reads(key.table_id, key.token, key.token);
 }
 
 }  // namespace

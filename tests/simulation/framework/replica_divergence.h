@@ -16,4 +16,10 @@ void set_catch_up_postponement(SimulatedCluster& cluster, size_t node, bool is_p
 // with lost messages, restarts and slow replicas. All of its faults have ended when it returns.
 void diverge_replicas(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings);
 
+// Makes the replicas of a partition above 256 KiB differ by batches that span it. A repair or reads
+// then copy it under further batches, and each store is checked whenever it gets repaired data.
+// Requires Settings::has_large_partitions(). All of its faults have ended when it returns.
+void copy_large_partition(FaultInjector& faults, SimulatedCluster& cluster,
+                          const Settings& settings);
+
 }  // namespace widecore::simulation

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
+#include "convergence/recovery/recovery_gate.h"
 #include "model/partition_format.h"
 #include "runtime/unix_time.h"
 #include "server/data_directory.h"
@@ -25,14 +26,19 @@ Result<> find_first_error(std::vector<Result<>> results) {
 
 }  // namespace
 
+bool is_serving_replica(server::CoreServices& services, const PartitionKey& key) {
+  const cluster::ClusterMetadata& metadata = *services.cluster->get_metadata();
+  return !metadata.get_topology().transition &&
+         std::ranges::count(metadata.find_replica_map(kKeyspace)->get_replicas(key.token),
+                            metadata.get_local_node_id()) != 0 &&
+         services.recovery_gate->can_serve_reads(key.table_id, key.token, key.token);
+}
+
 ReplicaInspector::ReplicaInspector(SimulatedCluster& cluster, const Settings& settings)
     : cluster_(cluster), settings_(settings) {
   cluster.get_simulation().run_task(cluster.get_machine(0), [&] {
     const auto& metadata = *cluster.get_node(0).get_services().cluster->get_metadata();
-    const TableSchema& table =
-        *metadata.get_schema().keyspaces.find(kKeyspace)->second->tables.find(kTable)->second;
-    table_id_ = table.table_id;
-    column_ids_ = {table.find_column("value0")->id, table.find_column("value1")->id};
+    table_ = metadata.get_schema().find_table(kKeyspace, kTable);
     for (int partition = 0; partition < settings.partition_count; ++partition) {
       std::vector<size_t>& replicas = replicas_by_partition_.emplace_back();
       const Token token = compute_token(encode_integer(partition));
@@ -98,29 +104,32 @@ Task<Result<>> ReplicaInspector::read_store(storage::Store& store, size_t index,
                                             ClusterContents& contents) const {
   for (int partition = 0; partition < settings_.partition_count; ++partition) {
     const std::string key = encode_integer(partition);
-    const ReadCommand command{.key = {table_id_, compute_token(key), key},
+    const ReadCommand command{.key = {table_->table_id, compute_token(key), key},
                               .byte_limit = std::numeric_limits<uint32_t>::max(),
                               .now = now};
     if (!store.owns_token(command.key.token)) continue;
     if (std::ranges::count(replicas_by_partition_[partition], index) == 0) continue;
     ReadResult result;
     CO_RETURN_IF_ERROR(co_await store.read_partition(command, result));
-    CO_ASSIGN_OR_RETURN(ReplicaCells cells, decode_partition(result.partition, now));
+    CO_ASSIGN_OR_RETURN(ReplicaCells cells,
+                        decode_partition(settings_, *table_, result.partition, now));
     contents[partition].push_back(std::move(cells));
   }
   co_return {};
 }
 
-Result<ReplicaCells> ReplicaInspector::decode_partition(Bytes partition, WallSeconds now) const {
+Result<ReplicaCells> decode_partition(const Settings& settings, const TableSchema& table,
+                                      Bytes partition, WallSeconds now) {
+  const std::array column_ids{table.find_column("value0")->id, table.find_column("value1")->id};
   ReplicaCells cells(kStaticCell + 1);
   for (CellIndex cell = 0; cell <= kStaticCell; ++cell) cells[cell].cell = cell;
   const auto decode_cells = [&](CellCursor cursor, std::optional<RowKey> row) -> Result<> {
     for (Cell cell; cursor.read_next(cell);) {
       if (!cell.is_live(now)) continue;
-      const int column = std::ranges::find(column_ids_, cell.column_id) - column_ids_.begin();
+      const int column = std::ranges::find(column_ids, cell.column_id) - column_ids.begin();
       Observation& observation = cells.at(row ? get_cell_index(*row, column) : kStaticCell);
       observation.is_live = true;
-      ASSIGN_OR_RETURN(observation.writer, decode_value(settings_, cell.value));
+      ASSIGN_OR_RETURN(observation.writer, decode_value(settings, cell.value));
     }
     return {};
   };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <memory>
 #include <vector>
 
 #include "model/cell.h"
@@ -25,6 +25,12 @@ struct ClusterSnapshot {
   std::vector<SimulatedDisk::Snapshot> disks;
 };
 
+// Whether the node of `services` serves `key` of the test keyspace, and no transition runs.
+bool is_serving_replica(server::CoreServices& services, const PartitionKey& key);
+// `partition` is one of the test table. Errors: internal: no write has one of its values.
+Result<ReplicaCells> decode_partition(const Settings& settings, const TableSchema& table,
+                                      Bytes partition, WallSeconds now);
+
 // Reads each replica alone, from its Store, without a coordinator.
 class ReplicaInspector {
  public:
@@ -42,12 +48,10 @@ class ReplicaInspector {
   // Appends the partitions that the current core of node `index` replicates.
   Task<Result<>> read_store(storage::Store& store, size_t index, WallSeconds now,
                             ClusterContents& contents) const;
-  Result<ReplicaCells> decode_partition(Bytes partition, WallSeconds now) const;
 
   SimulatedCluster& cluster_;
   const Settings& settings_;
-  TableId table_id_ = 0;
-  std::array<ColumnId, kValueColumnCount> column_ids_{};
+  std::shared_ptr<const TableSchema> table_;
   std::vector<std::vector<size_t>> replicas_by_partition_;
 };
 

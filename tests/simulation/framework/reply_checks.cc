@@ -17,7 +17,6 @@ Result<> check_error_code(const Error& error) {
   constexpr std::array kCodes = {timeout,   unavailable,     connection_failed, overloaded,
                                  not_ready, replica_failure, rate_limited,      unprepared};
   if (std::ranges::count(kCodes, error.code) > 0) return {};
-  if (error.code == invalid_argument && error.message.contains("timestamp floor")) return {};
   return make_error(internal, "unexpected error {}: {}", get_error_code_name(error.code),
                     error.message);
 }

@@ -44,6 +44,8 @@ class Scenario {
  private:
   const Result<>& get_verdict() const {
     if (!workload_.get_verdict()) return workload_.get_verdict();
+    if (!faults_.get_legacy_key_move().get_verdict())
+      return faults_.get_legacy_key_move().get_verdict();
     return inserts_.get_verdict() ? cold_keys_.get_verdict() : inserts_.get_verdict();
   }
 
@@ -57,6 +59,8 @@ class Scenario {
         retry_until_success("end of all rebuilds", [this] { return check_rebuilds(); }));
     RETURN_IF_ERROR(check_cold_keys());
     if (settings_.has_inserts()) RETURN_IF_ERROR(check_inserts());
+    RETURN_IF_ERROR(retry_until_success(
+        "moved legacy keys", [this] { return faults_.get_legacy_key_move().check_moved_rows(); }));
     read_coverage_probes();
     return check_snapshots();
   }

@@ -13,6 +13,7 @@ namespace {
 double get_fault_probability(FaultKind kind) {
   using enum FaultKind;
   if (kind == write_overload || kind == batch_outage || kind == disk_clone) return 0.1;
+  if (kind == large_partition_copy || kind == legacy_key_move) return 0.1;
   // It is injected only in seeds with topology changes and without disk losses.
   if (kind == cancelled_replacement) return 0.8;
   if (kind == address_change || kind == address_reuse) return 0.25;
@@ -36,6 +37,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "client_partition",
       "rotating_partition",
       "replica_divergence",
+      "large_partition_copy",
       "link_delay",
       "connection_reset",
       "clock_skew",
@@ -46,6 +48,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "cache_eviction",
       "schema_change",
       "table_change",
+      "legacy_key_move",
       "hot_partition",
       "write_overload",
       "batch_outage",
@@ -116,8 +119,6 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   settings.partition_count = draw_element(random, {1, 2, 4, 8, 16});
   settings.has_descending_items = random.draw_bool(0.5);
   settings.max_value_bytes = draw_element<size_t>(random, {16, 200, 200, 3000, 14'000});
-  // Little memory makes flushes frequent, but a log segment, 1/64 of it, must hold a partition.
-  settings.storage_memory_percent = settings.has_large_partitions() ? 36 : 2;
   settings.quorum_fraction = draw_element(random, {1.0, 0.8, 0.5});
   settings.delete_fraction = draw_element(random, {0.05, 0.2, 0.45});
   settings.ttl_fraction = draw_element(random, {0.0, 0.1, 0.4});
@@ -168,9 +169,12 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
                     "{'enabled': false}", "{'enabled': false}"});
   settings.drops_backlogs = ring_random.draw_bool(0.15);
   // With these values, most reads of a whole partition take several rounds.
-  if (settings.has_large_partitions() && Random(ring_random).draw_bool(0.5)) {
+  if (settings.has_fault(FaultKind::large_partition_copy) ||
+      (settings.has_large_partitions() && Random(ring_random).draw_bool(0.5))) {
     settings.max_value_bytes = 50'000;
   }
+  // Little memory makes flushes frequent, but a log segment, 1/64 of it, must hold a partition.
+  settings.storage_memory_percent = settings.has_large_partitions() ? 36 : 2;
   return settings;
 }
 

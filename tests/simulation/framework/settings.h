@@ -19,8 +19,9 @@ enum class FaultKind : uint8_t {
   partition,
   one_way_partition,
   client_partition,
-  rotating_partition,  // Leaves each replica with another subset of the writes.
-  replica_divergence,  // See diverge_replicas().
+  rotating_partition,    // Leaves each replica with another subset of the writes.
+  replica_divergence,    // See diverge_replicas().
+  large_partition_copy,  // See copy_large_partition().
   link_delay,
   connection_reset,
   clock_skew,
@@ -30,7 +31,8 @@ enum class FaultKind : uint8_t {
   compaction,
   cache_eviction,
   schema_change,
-  table_change,  // See TableChanger.
+  table_change,     // See TableChanger.
+  legacy_key_move,  // See LegacyKeyMove.
   hot_partition,
   write_overload,
   batch_outage,  // See stop_nodes_during_batches().

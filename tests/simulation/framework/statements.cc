@@ -81,6 +81,27 @@ class WriteBuilder {
     return {std::move(statement_), std::move(write_)};
   }
 
+  WriteStatement build_wide_batch() {
+    append_text(statement_, "BEGIN BATCH ");
+    const auto draw_index = [this](int count) {
+      return static_cast<int>(random_.draw_below(count));
+    };
+    for (const int group : {0, draw_index(kGroupCount), draw_index(kGroupCount), kGroupCount - 1}) {
+      const RowKey row{group, draw_index(kItemCount)};
+      const int column = draw_index(kValueColumnCount);
+      append_cell_value(
+          fmt::format("UPDATE {}.{} SET {} = ", kKeyspace, kTable, get_column_name(column)));
+      append_integer(statement_, " WHERE partition_key = ", write_.partition);
+      append_integer(statement_, " AND group_key = ", row.group);
+      append_integer(statement_, " AND item_key = ", row.item);
+      append_text(statement_, "; ");
+      write_.written_cells.push_back(get_cell_index(row, column));
+    }
+    append_text(statement_, "APPLY BATCH");
+    write_.description = statement_.description;
+    return {std::move(statement_), std::move(write_)};
+  }
+
  private:
   static constexpr double kBatchFraction = 0.2;
 
@@ -216,6 +237,11 @@ std::vector<std::string> list_schema_statements(const Settings& settings) {
 WriteStatement draw_write_statement(Random& random, const Settings& settings, int partition,
                                     WriteId id) {
   return WriteBuilder(random, settings, partition, id).build_statement();
+}
+
+WriteStatement draw_wide_batch(Random& random, const Settings& settings, int partition,
+                               WriteId id) {
+  return WriteBuilder(random, settings, partition, id).build_wide_batch();
 }
 
 ReadStatement draw_read_statement(Random& random, const Settings& settings, int key) {

@@ -35,6 +35,8 @@ struct ReadStatement {
 std::vector<std::string> list_schema_statements(const Settings& settings);
 WriteStatement draw_write_statement(Random& random, const Settings& settings, int partition,
                                     WriteId id);
+// A batch of four values, in the first and the last group and in two random rows.
+WriteStatement draw_wide_batch(Random& random, const Settings& settings, int partition, WriteId id);
 ReadStatement draw_read_statement(Random& random, const Settings& settings, int partition);
 ReadStatement make_partition_read(const Settings& settings, int partition);
 

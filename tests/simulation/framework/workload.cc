@@ -55,7 +55,7 @@ Task<> Workload::run_operation(Burst burst, int partition) {
   if (random.draw_bool(burst.write_fraction)) {
     const bool is_late = settings_.has_late_writes && get_random().draw_bool(0.3);
     co_await run_write(draw_client(), partition, draw_consistency(),
-                       is_late ? kMaxLateWriteAgeUs : kMaxTimestampLagUs);
+                       is_late ? kMaxLateWriteAgeUs : kMaxTimestampLagUs, burst.has_wide_batches);
     // A read that starts at the acknowledgement is the most likely one to miss the write.
     if (burst.write_fraction == 1 || random.draw_bool(0.7)) co_return;
   }
@@ -105,9 +105,10 @@ Task<bool> Workload::change_schema() {
 }
 
 Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel consistency,
-                               int64_t max_lag_us) {
+                               int64_t max_lag_us, bool is_wide_batch) {
+  const auto draw_statement = is_wide_batch ? draw_wide_batch : draw_write_statement;
   auto [statement, write] =
-      draw_write_statement(get_random(), settings_, partition, history_.get_write_count());
+      draw_statement(get_random(), settings_, partition, history_.get_write_count());
   client::RequestOptions options = make_request_options(consistency);
   options.timestamp = write.timestamp = draw_timestamp(max_lag_us);
   // A repeated write with a TTL would expire later than the acknowledgement implies.
@@ -222,8 +223,26 @@ Result<> Workload::check_rows(const ReadStatement& statement, Read read,
   return make_error(ErrorCode::internal, "a partition was returned twice, or was not selected");
 }
 
+void Workload::check_replica(size_t node, int partition, MonotonicTime start_time,
+                             std::vector<Observation> cells) {
+  // With no replica counted, no earlier write must be present.
+  record_verdict({.description = fmt::format("a read of the store of node{}", node)},
+                 history_.record_read({.partition = partition,
+                                       .start_time = start_time,
+                                       .end_time = get_monotonic_time(),
+                                       .observations = std::move(cells),
+                                       .is_atomic = true}));
+}
+
 void Workload::record_failure(const Statement& statement, const Error& error) {
   ++statistics_.failed_request_count;
+  // With a grace period, no deletion becomes purgeable within a seed, so no floor may rise.
+  if (settings_.has_fast_purging && settings_.gc_grace_seconds == 0 &&
+      error.message.contains("timestamp floor"))
+    return;
+  // A server's clock may be behind by more than the limit on future timestamps.
+  if (settings_.has_fault(FaultKind::clock_step) && error.message.contains("seconds in the future"))
+    return;
   record_verdict(statement, check_error_code(error));
 }
 

@@ -24,6 +24,7 @@ struct Burst {
   // Most reads are the same statement, so that they can be coalesced.
   bool is_read_repeated = false;
   std::optional<int> request_count = {};  // The default is random.
+  bool has_wide_batches = false;          // All writes come from draw_wide_batch().
 };
 
 // Sends random statements through the client library and checks the replies against the history.
@@ -49,6 +50,9 @@ class Workload {
 
   std::function<void(MonotonicTime start_time)> on_write_acknowledged;
 
+  // Checks that the store of `node` has each write to `partition` as a whole or not at all.
+  void check_replica(size_t node, int partition, MonotonicTime start_time,
+                     std::vector<Observation> cells);
   History& get_history() { return history_; }
 
  private:
@@ -60,7 +64,7 @@ class Workload {
 
   Task<> run_operation(Burst burst, int partition);
   Task<bool> run_write(Client& client, int partition, ConsistencyLevel consistency,
-                       int64_t max_lag_us);
+                       int64_t max_lag_us, bool is_wide_batch = false);
   Task<bool> run_read(Client& client, ReadStatement read, ConsistencyLevel consistency);
   Task<Result<client::ResultSet>> execute_statement(Client& client, const Statement& statement,
                                                     const client::RequestOptions& options);
