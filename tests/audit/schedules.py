@@ -128,7 +128,7 @@ def roll_back_disk(context: Context) -> None:
         sleep_between(4, 5)
         copy = copy_data_directory(node)
         time.sleep(random.choice([0.3, 1, 5]))
-        node.kill_process()
+        random.choice([node.kill_process, node.cut_power])()
     replace_data_directory(node, copy)
     context.start_node(node)
 
@@ -145,7 +145,7 @@ def roll_back_disk_during_replay(context: Context) -> None:
             shutil.rmtree(copy)
             copy = copy_data_directory(node)
         sleep_between(0.1, 1)
-        node.kill_process()
+        random.choice([node.kill_process, node.cut_power])()
     replace_data_directory(node, copy)
     context.start_node(node)
     with context.isolate_node(witness):

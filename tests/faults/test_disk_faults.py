@@ -114,7 +114,8 @@ def test_sparse_copy_of_a_log_segment_has_no_hole(scenario: Scenario) -> None:
             assert file.seek(0, os.SEEK_HOLE) == path.stat().st_size
 
 
-def test_node_restored_from_a_copy_catches_up(scenario: Scenario) -> None:
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_node_restored_from_a_copy_catches_up(scenario: Scenario, is_reboot: bool) -> None:
     holder, lagging, victim = scenario.nodes
     with scenario.workload:
         scenario.wait_for_progress()
@@ -122,6 +123,8 @@ def test_node_restored_from_a_copy_catches_up(scenario: Scenario) -> None:
         with block_links(list_links_between([lagging], [holder, victim])):
             scenario.wait_for_progress([holder, victim])
             victim.kill_process()
+            if is_reboot:
+                victim.clear_runtime_directory()
             replace_data_directory(victim, copy)
         # `lagging` cannot get the missed writes, but `victim` reaches a witness of them.
         with block_links(list_links_between([lagging], [holder])):

@@ -15,6 +15,7 @@ TEST_F(BlockedStartTest, ConfirmationStartsVotersWithANewCoreCountBesideADeadOne
   replication_ = {.replication_factor = 2};
   start_cluster({1, 1, 1});
   simulation_.run_for(10s);
+  const NodeId dead_id = get_node_id(2);
   for (SimulatedMachine* machine : machines_) machine->cut_power();
   for (const size_t index : {0, 1}) {
     machines_[index]->set_core_count(2);
@@ -26,7 +27,10 @@ TEST_F(BlockedStartTest, ConfirmationStartsVotersWithANewCoreCountBesideADeadOne
                 testing::HasSubstr("run confirm-disks"));
     EXPECT_TRUE(run_on_node(index, 0, [](auto& node) { return node.cluster->confirm_disk(); }));
   }
-  EXPECT_TRUE(simulation_.run_until([&] { return is_serving(0) && is_serving(1); }, 30s));
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(0) && is_serving(1); }, 30s));
+  for (const size_t index : {0, 1}) confirm_disk(index);
+  simulation_.run_for(10s);
+  EXPECT_OK(execute_change(0, cluster::RemoveNodes{{dead_id}}));
 }
 
 TEST_F(BlockedStartTest, KnownIssuePullWaitsForAStalledDisk) {

@@ -222,6 +222,12 @@ TEST_P(RollbackDuringRemovalTest, ReplacementEndsOnlyWhenTheLossIsAccepted) {
   accept_data_loss(kDamagedNode);
   wait_for_recovery(kReplacement);
   wait_for_transition();
+  // The replaced node is no longer a witness.
+  simulation_.run_for(5s);
+  stop_node(kReplacement);
+  kill_node(kDamagedNode);
+  start_node(kDamagedNode);
+  wait_for_recovery(kDamagedNode);
 }
 
 INSTANTIATE_POSITION_FILE_TESTS(RollbackDuringRemovalTest);

@@ -178,6 +178,16 @@ TEST_F(MetadataForkTest, VotersThatAssumeNoRollbackRebootInTurnBesideADeadOne) {
   }
 }
 
+TEST_F(MetadataForkTest, ConfirmedVoterReturnsFromALongOutageBesideADeadOne) {
+  for (const size_t index : {0, 1}) {
+    nodes[index].machine->cut_power();
+    cluster.simulation.run_for(10s);
+  }
+  restart_nodes({1});
+  EXPECT_TRUE(confirm_disks({1}));
+  EXPECT_OK(create_keyspace(1, "first"));
+}
+
 TEST_F(MetadataForkTest, RebootedVotersAdmitAnEmptyOneAfterAConfirmation) {
   ASSERT_OK(create_keyspace(0, "first"));
   for (TestNode& node : nodes) node.machine->cut_power();
