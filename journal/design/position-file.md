@@ -45,6 +45,24 @@ other gives no evidence.
 - `cluster stop` keeps the runtime directories, so that two of three stopped nodes can start again.
   The next launch removes those whose node directories are gone.
 
+## A file that is left behind
+
+An independent check found stale reads without a false assertion. Node 3 is dead. Node 1 moves with its current disk, `confirm-disks` ends its
+wait, and nodes 1 and 2 acknowledge writes. Node 1 later starts at its first location with the disk as it was at the move, and the file there
+still matches. Node 3 returns and node 2 fails: all 100 reads were stale. The design had relied on the address fence to outdate that file, but
+`confirm-disks` skips the fence, and a change of `runtime_directory` has none.
+
+| Option | Result |
+|---|---|
+| Name the file by the host id | It misses a change of `runtime_directory`, and an empty disk does not know its host id yet. |
+| The data directory records the path, and the next start removes that file | Chosen. It closes every case in which the new process can see the old file. |
+| Let the file expire, and let `confirm-disks` wait that long | A short lifetime makes an ordinary crash need the operator, and a long one delays every confirmation. |
+| Require a quorum of voters for a valid file | Nodes 1 and 3 are such a quorum. |
+
+On another machine nothing can remove the file. Nodes 1 and 3 then have the same disks, files and messages as after a crash of all three
+processes from which node 2 does not return, and that run must serve. So `confirm-disks` now also states that the earlier machine will not start
+the node before a reboot. The wait reason, the command's help and its output say so.
+
 ## Costs and limits
 
 - Restoring copies of all data directories on purpose now reports a loss on every node, unless the

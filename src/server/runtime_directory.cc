@@ -5,10 +5,14 @@
 #include "replication/catch_up/cursor_file.h"
 #include "runtime/machine.h"
 #include "runtime/position_file.h"
+#include "runtime/record_file.h"
 #include "server/data_directory.h"
 
 namespace widecore::server {
 namespace {
+
+// Of the record in the data directory that names the position file of its last process.
+constexpr RecordFormat kPositionPathFormat{"WCPOSITN", 1};
 
 // The files besides logs and manifests on which an acknowledgement or a vote can depend.
 std::vector<std::string> list_state_paths(const std::string& data_directory) {
@@ -31,24 +35,49 @@ Task<uint64_t> read_last_boot_id(std::string data_directory) {
   co_return state->boots.back().boot_id;
 }
 
+// A file that the last process left would vouch for a copy of the disk from before this start.
+Task<Result<>> remove_earlier_file(std::string path, std::string record_path) {
+  const Result<> removed = co_await remove_file(path);
+  if (removed || removed.error().code == ErrorCode::not_found) co_return {};
+  co_return make_error(ErrorCode::invalid_configuration,
+                       "cannot remove the position file of the last start: {}; delete it, and "
+                       "then {}",
+                       removed.error().message, record_path);
+}
+
 }  // namespace
 
 Task<Result<>> open_runtime_directory(const Configuration& configuration) {
   const std::string& data_directory = configuration.data_directory;
-  PositionFileOptions options{
-      .path = fmt::format("{}/widecore-{}-{}.position", configuration.runtime_directory,
-                          format_ip_address(configuration.get_advertised_address()),
-                          configuration.internode_port),
-      .tracked_paths = list_state_paths(data_directory)};
+  const std::string path = fmt::format(
+      "{}/widecore-{}-{}.position", configuration.runtime_directory,
+      format_ip_address(configuration.get_advertised_address()), configuration.internode_port);
+  const std::string record_path = data_directory + "/position_path";
+  const Result<std::string> earlier_path =
+      co_await load_record_file<std::string>(kPositionPathFormat, record_path);
+  if (!earlier_path && earlier_path.error().code == ErrorCode::unsupported_version) {
+    co_return std::unexpected(earlier_path.error());
+  }
+
+  PositionFileOptions options{.path = path, .tracked_paths = list_state_paths(data_directory)};
   options.machine_fingerprint = co_await read_machine_fingerprint(data_directory);
   options.disk_boot_id = co_await read_last_boot_id(data_directory);
   const Result<> opened = co_await open_position_file(std::move(options));
-  if (opened || opened.error().code != ErrorCode::invalid_configuration) co_return opened;
-  log_warning(
-      "{}; every restart of this node counts as a reboot until the setting runtime_directory names "
-      "a directory on tmpfs that this user may write",
-      opened.error().message);
-  co_return {};
+  if (!opened && opened.error().code != ErrorCode::invalid_configuration) co_return opened;
+  if (opened && earlier_path == path) co_return {};
+  if (earlier_path) CO_RETURN_IF_ERROR(co_await remove_earlier_file(*earlier_path, record_path));
+  if (!opened) {
+    log_warning(
+        "{}; every restart of this node counts as a reboot until the setting runtime_directory "
+        "names a directory on tmpfs that this user may write",
+        opened.error().message);
+    co_return {};
+  }
+  const Result<> saved = co_await save_record_file(kPositionPathFormat, record_path, path);
+  if (saved) co_return {};
+  // A full disk must not prevent the start, but the next one could not find the file.
+  log_warning("the next restart counts as a reboot: {}", saved.error().message);
+  co_return co_await remove_file(path);
 }
 
 }  // namespace widecore::server

@@ -1,6 +1,7 @@
 """Restarts beside absent nodes under load, with and without the operator."""
 
 import dataclasses
+import shutil
 import subprocess
 import urllib.error
 from collections.abc import Callable, Sequence
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from faults.checker import Promise, find_violations
 from faults.injection import (
     block_links,
     copy_data_directory,
@@ -225,7 +227,9 @@ def test_confirmation_ends_the_waits_of_moved_nodes(scenario: Scenario) -> None:
         output = try_admin_command(survivors[0], "confirm-disks").stdout
         for start in starts:
             start.result()
-    assert {tuple(line.split(maxsplit=1)) for line in output.splitlines()[1:]} == {
+    table, assertion = output.split("\n\n")
+    assert "will start that node again before a reboot" in assertion
+    assert {tuple(line.split(maxsplit=1)) for line in table.splitlines()[1:]} == {
         (node.address, "not reached" if node == dead else "confirmed") for node in scenario.nodes
     }
     check_all_users_are_served(scenario, survivors[1])
@@ -262,3 +266,51 @@ def test_old_disk_waits_beside_a_replica_that_was_cut_off(
         scenario.cluster.start_node(holder)
         scenario.wait_for_progress()
     scenario.check_final_state()
+
+
+@pytest.mark.parametrize("change", ["address", "runtime_directory", "machine"])
+def test_return_to_the_location_before_a_confirmed_move(scenario: Scenario, change: str) -> None:
+    """The node returns with the disk that it had there, and the only other holder is down."""
+    holder, original, lagging = scenario.nodes
+    with scenario.workload:
+        scenario.wait_for_progress()
+    kill_nodes([lagging, original])
+    runtime_directory = original.directory / "run"
+    (position_path,) = runtime_directory.iterdir()
+    position = position_path.read_bytes()
+    copy = original.directory / "data.copy"
+    shutil.copytree(original.data_directory, copy)
+
+    moved, setting = original, f"runtime_directory={runtime_directory}/other"
+    if change == "runtime_directory":
+        (runtime_directory / "other").mkdir()
+    else:
+        moved = assign_new_address(scenario, original)
+        setting = f"listen_address={moved.address}"
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(scenario.cluster.start_node, moved, f"--set={setting}")
+        wait_until_status_names_confirmation([moved], lagging)
+        if moved != original:
+            assert "again before a reboot" in try_admin_command(moved, "status").stdout
+        moved.run_admin_command("confirm-disks")
+        start.result()
+    with scenario.workload:
+        scenario.wait_for_progress([holder])
+    kill_nodes([holder, moved])
+
+    replace_data_directory(original, copy)
+    if change == "machine":  # No start on another machine can remove the file.
+        position_path.write_bytes(position)
+    scenario.cluster.start_node(
+        original,
+        f"--set=listen_address={original.address}",
+        f"--set=runtime_directory={runtime_directory}",
+    )
+    scenario.cluster.start_node(lagging)
+    if change == "machine":
+        # This violates what confirm-disks has stated, and looks like a crash of all processes.
+        wait_until_all_users_are_read(scenario, lagging)
+        assert {each.promise for each in find_violations(scenario.history)} >= {Promise.FRESH_READS}
+    else:
+        wait_until_status_names_confirmation([original], holder)
+        assert scenario.read_all_at_quorum(lagging) == 0

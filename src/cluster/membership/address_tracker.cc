@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSeedPeriod = 1s;
 constexpr Duration kSeedConnectionPeriod = 100ms;
+// Only the fence tells the peers that the position file of the earlier process is outdated.
+constexpr std::string_view kMoveAssertion =
+    "the earlier process has stopped and its machine will not start this node again before a "
+    "reboot";
 
 }  // namespace
 
@@ -40,8 +44,8 @@ Task<Result<>> AddressTracker::claim_identity() {
         !progress_.is_predecessor_stopped()) {
       progress_.report_takeover_wait(fmt::format(
           "the address of this node was {}; waiting for another member or seed; if no other member "
-          "has its data and the earlier process has stopped, run confirm-disks on this node",
-          format_socket_address(get_local_node().address)));
+          "has its data and {}, run confirm-disks on this node",
+          format_socket_address(get_local_node().address), kMoveAssertion));
       co_await sleep_for(kRetryDelay);
     } else {
       co_await publish_claim(std::move(probe.peers));
@@ -70,10 +74,10 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
     if (!missing_nodes.empty()) {
       progress_.report_takeover_wait(fmt::format(
           "waiting for {}, with which an earlier process of host id {} could form a quorum; if "
-          "that process has stopped and they will not return, {}run confirm-disks",
+          "they will not return{}, and {}, run confirm-disks",
           format_node_addresses(replica_.get_topology(), missing_nodes),
           format_uuid(get_local_node().host_id),
-          has_data ? "" : "or are empty nodes in the same wait, "));
+          has_data ? "" : " or are empty nodes in the same wait", kMoveAssertion));
       if (is_vote_fenced_) banned_nodes = co_await list_banned_nodes();
       co_await sleep_for(kRetryDelay);
     } else if (!owns_identity()) {

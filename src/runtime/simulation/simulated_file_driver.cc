@@ -143,6 +143,7 @@ SystemResult<std::unique_ptr<FileHandle>> SimulatedFileDriver::open_file(const s
 }
 
 SystemResult<> SimulatedFileDriver::remove_file(const std::string& path) {
+  if (machine_.shared_memory_by_path_.erase(path) != 0) return {};
   if (const auto inode = disk_.filesystem_->find_inode(path))
     occupy_device((*inode)->data.get_size());
   return disk_.filesystem_->remove_entry(path, false);

@@ -16,6 +16,9 @@ constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kPollInterval = 100ms;
 // Longer than a trusted disk waits for its witnesses.
 constexpr Duration kCompletionTimeout = 30s;
+constexpr std::string_view kAssertion =
+    "no disk was restored from a copy, that no earlier process of a node runs, and that no machine "
+    "from which a node has moved will start that node again before a reboot";
 
 struct DiskConfirmation {
   static constexpr rpc::Verb kVerb{141, rpc::Lane::control, SchedulingClass::system};
@@ -103,16 +106,15 @@ std::string format_confirmations(const Json& result) {
     if (!wait_reason.empty()) outcome += ", but still waiting: " + wait_reason;
     rows.push_back({node.at("address"), std::move(outcome)});
   }
-  return format_table(rows);
+  return fmt::format("{}\nYou have stated that {}.\n", format_table(rows), kAssertion);
 }
 
 }  // namespace
 
 AdminCommand make_confirm_disks_command() {
   return {.name = "confirm-disks",
-          .description =
-              "State that no disk was restored from a copy and that no earlier process "
-              "of a node runs, so that restarted nodes stop waiting for absent ones",
+          .description = fmt::format(
+              "State that {}. Restarted nodes then stop waiting for absent ones", kAssertion),
           .execute = execute_confirm_disks,
           .format_result = format_confirmations,
           .is_available_while_starting = true};

@@ -67,6 +67,18 @@ TEST_F(PositionFileTest, PowerLossLeavesNoEvidence) {
   EXPECT_EQ(restart_process(), PositionVerdict::absent);
 }
 
+TEST_F(PositionFileTest, StartAtAnotherAddressRemovesTheEarlierFile) {
+  get_machine().kill_process();
+  const SimulatedDisk::Snapshot snapshot = get_disk().take_snapshot();
+  SimulatedMachine& other_machine = simulation_.add_machine();
+  simulation_.swap_addresses(get_machine(), other_machine);
+  EXPECT_EQ(restart_process(), PositionVerdict::absent);
+  get_machine().kill_process();
+  simulation_.swap_addresses(get_machine(), other_machine);
+  get_disk().restore_snapshot(snapshot);
+  EXPECT_EQ(restart_process(), PositionVerdict::absent);
+}
+
 TEST_F(PositionFileTest, EmptyDiskIsNoRollback) {
   get_machine().kill_process();
   get_disk().wipe_contents();
