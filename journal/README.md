@@ -80,6 +80,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Fault tests on real processes](measurements/fault-tests.md)
 - [Fuzzing the readers, and testing the installation](measurements/fuzzing-and-installation.md)
 - [Independent check of the guarantees](measurements/independent-check.md)
+- [Independent check of the safety mechanisms of 0.4.0](measurements/independent-check-of-0.4.0.md)
 - [widecore, ScyllaDB and Cassandra side by side](measurements/peers.md)
 - [Rates of 0.1.0](measurements/rates-of-0.1.0.md)
 - [Rates of `2cb554c`](measurements/rates-of-2cb554c.md)
