@@ -26,6 +26,7 @@
 #include "server/admin/admin_command.h"
 #include "server/admin/confirm_disks_command.h"
 #include "server/admin/health.h"
+#include "server/backup/backup_context.h"
 #include "server/backup/dropped_tables.h"
 #include "server/backup/erasure_notice.h"
 #include "server/backup/restore_ledger.h"
@@ -298,9 +299,10 @@ Task<Result<>> Node::start() {
   });
   co_await get_services().purge->start_service();
   co_await get_services().clock->start_service();
-  register_erasure_handler(*this);
+  create_backup_context();
+  register_erasure_handler(*backup_context_);
   CO_RETURN_IF_ERROR(co_await join_ring());
-  restore_ledger_ = std::make_unique<RestoreLedger>(*this);
+  restore_ledger_ = std::make_unique<RestoreLedger>(*backup_context_);
   legacy_key_mover_ = std::make_unique<LegacyKeyMover>(get_services());
   create_repair_scheduler();
   register_health_handler(*this);
@@ -439,9 +441,23 @@ Task<Result<>> Node::join_cluster() {
                        configuration_.sharding_ignore_msb, cluster_ignore_msb);
 }
 
+void Node::create_backup_context() {
+  std::vector<BackupServices> backup_services;
+  backup_services.reserve(services_by_core_.size());
+  for (const CoreServices& services : services_by_core_) {
+    backup_services.push_back({*services.store, *services.rpc, *services.cluster,
+                               *services.purge_gate, *services.coordinator, *services.repair});
+  }
+  const CoreServices& services = get_services();
+  backup_context_ = std::make_unique<BackupContext>(
+      configuration_.data_directory, configuration_.purge_margin_s,
+      configuration_.dropped_table_retention_s, std::move(backup_services), *services.clock,
+      *services.purge, *services.recovery);
+}
+
 Task<Result<>> Node::join_ring() {
   CoreServices& services = get_services();
-  dropped_tables_ = std::make_unique<DroppedTableService>(*this);
+  dropped_tables_ = std::make_unique<DroppedTableService>(*backup_context_);
   services.topology = std::make_unique<convergence::TopologyService>(
       services.recovery->get_context(), configuration_.read_timeout_ms);
   co_await services.topology->start_service();

@@ -43,6 +43,7 @@ class DroppedTableService;
 class LegacyKeyMover;
 class RestoreLedger;
 class TableMetrics;
+struct BackupContext;
 struct CoreSecurity;
 
 // The services of one core, in the order of construction. Only that core may use them.
@@ -98,11 +99,10 @@ class Node {
   // `starting`.
   CoreServices& get_services();
   convergence::RepairScheduler& get_repair_scheduler() { return *repair_scheduler_; }
+  BackupContext& get_backup_context() { return *backup_context_; }
   DroppedTableService& get_dropped_tables() { return *dropped_tables_; }
   RestoreLedger& get_restore_ledger() { return *restore_ledger_; }
   const LegacyKeyMover& get_legacy_key_mover() const { return *legacy_key_mover_; }
-  // Held while a snapshot is created or deleted.
-  Semaphore& get_snapshot_mutex() { return snapshot_mutex_; }
 
  private:
   Task<Result<Listener>> open_listener(PortSetting port) const;
@@ -113,6 +113,7 @@ class Node {
   Task<Result<>> create_purge_service();
   Task<Result<>> create_recovery_service();
   Task<Result<>> join_cluster();
+  void create_backup_context();
   void create_repair_scheduler();
   Task<Result<>> join_ring();
   Task<> drain_after_removal();
@@ -129,11 +130,11 @@ class Node {
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<convergence::RepairScheduler> repair_scheduler_;
   std::unique_ptr<convergence::PurgeScheduler> purge_scheduler_;
+  std::unique_ptr<BackupContext> backup_context_;
   std::unique_ptr<DroppedTableService> dropped_tables_;
   std::unique_ptr<RestoreLedger> restore_ledger_;
   std::unique_ptr<LegacyKeyMover> legacy_key_mover_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;
-  Semaphore snapshot_mutex_{1};
   Event drain_completion_;
 };
 

@@ -14,7 +14,8 @@ Task<Result<Json>> execute_snapshot(AdminCall& call) {
                           find_argument(call, "base"), make_progress_listener(call),
                           call.arguments.contains("allow_stale_schema")};
   CO_ASSIGN_OR_RETURN(const SnapshotSummary summary,
-                      co_await create_snapshot(call.node, std::move(request)));
+                      co_await create_snapshot(call.node.get_backup_context(),
+                                               call.node.get_dropped_tables(), std::move(request)));
   co_return Json{{"directory", summary.directory}, {"byte_count", summary.byte_count}};
 }
 

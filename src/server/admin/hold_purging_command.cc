@@ -12,7 +12,7 @@ namespace {
 // The former horizon of a table bounds what it purged before its last hold.
 Task<Result<>> check_former_horizons(Node& node, const TableList& tables, int64_t since_seconds) {
   CO_ASSIGN_OR_RETURN(const convergence::PurgeState state,
-                      co_await fetch_purge_state(node, tables));
+                      co_await fetch_purge_state(node.get_backup_context(), tables));
   // The coordinator of a deletion may have had a clock that was slow by the margin.
   const int64_t min_deletion_time = since_seconds - node.get_configuration().purge_margin_s.count();
   for (const auto& table : tables) {

@@ -152,8 +152,10 @@ Task<Result<Json>> execute_restore(AdminCall& call) {
                          make_progress_listener(call),
                          call.arguments.contains("include_damaged_spans"),
                          call.arguments.contains("allow_purged_deletions")};
-  CO_ASSIGN_OR_RETURN(const RestoreSummary summary,
-                      co_await restore_snapshot(call.node, std::move(request)));
+  CO_ASSIGN_OR_RETURN(
+      const RestoreSummary summary,
+      co_await restore_snapshot(call.node.get_backup_context(), call.node.get_restore_ledger(),
+                                std::move(request)));
   CO_ASSIGN_OR_RETURN(Json result, co_await describe_coverage(call.node, summary.targets));
   if (!summary.skipped_tables.empty()) result["is_complete"] = false;
   result.update({{"directory", summary.directory},

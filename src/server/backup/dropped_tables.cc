@@ -13,9 +13,9 @@
 #include "runtime/preemptible_serialization.h"
 #include "runtime/record_file.h"
 #include "runtime/unix_time.h"
+#include "server/backup/backup_context.h"
 #include "server/backup/snapshot.h"
 #include "server/backup/snapshot_format.h"
-#include "server/node.h"
 #include "storage/store.h"
 
 namespace widecore::server {
@@ -83,29 +83,28 @@ bool apply_loss(DroppedTable& table, const convergence::Loss& loss) {
 
 }  // namespace
 
-std::optional<uint64_t> find_intact_placement_epoch(Node& node) {
-  CoreServices& services = node.get_services();
-  const cluster::Topology& topology = services.cluster->get_metadata()->get_topology();
-  if (topology.is_moving_data() || services.recovery->get_status().lost_span_count != 0) {
+std::optional<uint64_t> find_intact_placement_epoch(BackupContext& context) {
+  const BackupServices& services = context.get_services();
+  const cluster::Topology& topology = services.cluster.get_metadata()->get_topology();
+  if (topology.is_moving_data() || context.recovery.get_status().lost_span_count != 0) {
     return std::nullopt;
   }
   return topology.placement_epoch;
 }
 
-DroppedTableService::DroppedTableService(Node& node) : node_(node) {
-  convergence::RecoveryContext& recovery = node.get_services().recovery->get_context();
+DroppedTableService::DroppedTableService(BackupContext& context) : context_(context) {
+  convergence::RecoveryContext& recovery = context.recovery.get_context();
   startup_losses_ = recovery.state.losses;
   recovery.loss_listener = std::bind_front(&DroppedTableService::record_data_loss, this);
 }
 
 std::string DroppedTableService::get_state_path() const {
-  return node_.get_configuration().data_directory + "/dropped_tables";
+  return context_.data_directory + "/dropped_tables";
 }
 
 WallSeconds DroppedTableService::get_expiry_time(const DroppedTable& table) const {
-  return std::min<int64_t>(
-      table.drop_time + node_.get_configuration().dropped_table_retention_s.count(),
-      std::numeric_limits<WallSeconds>::max());
+  return std::min<int64_t>(table.drop_time + context_.dropped_table_retention.count(),
+                           std::numeric_limits<WallSeconds>::max());
 }
 
 size_t DroppedTableService::count_pending_snapshots() const {
@@ -134,7 +133,7 @@ Task<Result<>> DroppedTableService::start_service() {
   } else if (state.error().code != ErrorCode::not_found) {
     co_return std::unexpected(state.error());
   }
-  cluster::ClusterService& cluster = *node_.get_services().cluster;
+  cluster::ClusterService& cluster = context_.get_services().cluster;
   apply_metadata(*cluster.get_metadata());
   const std::vector<convergence::Loss> losses = *std::exchange(startup_losses_, std::nullopt);
   for (const convergence::Loss& loss : losses) record_data_loss(loss);
@@ -154,20 +153,20 @@ Task<Result<>> DroppedTableService::start_service() {
 
 void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadata) {
   const Schema& schema = metadata.get_schema();
-  std::optional<uint64_t> intact_epoch = find_intact_placement_epoch(node_);
+  std::optional<uint64_t> intact_epoch = find_intact_placement_epoch(context_);
   if (intact_epoch != state_.placement_epoch) intact_epoch.reset();
   state_.placement_epoch = metadata.get_topology().placement_epoch;
   const std::vector<TableId> live_ids = list_table_ids(schema);
   // A slow local clock must not shorten the retention.
   const WallSeconds drop_time =
       get_wall_seconds() +
-      std::max<int64_t>(0,
-                        node_.get_services().cluster->get_clock_gate().get_clock_correction() / 1s);
+      std::max<int64_t>(
+          0, context_.get_services().cluster.get_clock_gate().get_clock_correction() / 1s);
   const auto needs_snapshot = [&](const TableSchema& table) {
     return table.table_id < schema.next_table_id &&
            !std::ranges::binary_search(live_ids, table.table_id) &&
            table.name != kBatchLogTableName && allows_auto_snapshot(table.options) &&
-           node_.get_configuration().dropped_table_retention_s != 0s &&
+           context_.dropped_table_retention != 0s &&
            std::ranges::count(state_.tables, table.table_id, &DroppedTable::table_id) == 0;
   };
   for (const auto& [keyspace_name, keyspace] : state_.schema.keyspaces) {
@@ -178,11 +177,10 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
       state_.tables.back().intact_placement_epoch = intact_epoch;
       // Until the service has started, the verification may have been of a schema without the
       // table.
-      if (!startup_losses_ && node_.get_services().recovery->get_status().is_verified) {
+      if (!startup_losses_ && context_.recovery.get_status().is_verified) {
         verified_table_ids_.insert(table->table_id);
       }
-      for (const convergence::Loss& loss :
-           node_.get_services().recovery->get_context().state.losses) {
+      for (const convergence::Loss& loss : context_.recovery.get_context().state.losses) {
         apply_loss(state_.tables.back(), loss);
       }
       has_new_tables_.set();
@@ -215,7 +213,7 @@ Task<> DroppedTableService::run_publication_loop() {
     ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state_);
     // A full disk may refuse the state until the stores have discarded something.
     co_await run_on_all_cores(
-        [&] { node_.get_services().store->retain_tables(table_ids, next_table_id); });
+        [&] { context_.get_services().store.retain_tables(table_ids, next_table_id); });
     const Result<> saved =
         co_await save_serialized_record(kStateFormat, get_state_path(), std::move(serialized));
     if (!saved) {
@@ -230,12 +228,12 @@ Task<> DroppedTableService::run_snapshot_loop() {
   for (bool was_verified = false;;) {
     has_new_tables_.reset();
     // A verified disk needs fewer witnesses.
-    const bool is_verified = node_.get_services().recovery->get_status().is_verified;
+    const bool is_verified = context_.recovery.get_status().is_verified;
     if (std::exchange(was_verified, is_verified) != is_verified) awaited_witnesses_.clear();
     for (DroppedTable& entry : std::vector(state_.tables)) {
       const DroppedTable table = std::move(entry);  // Each iteration frees one schema.
       Result<> result;
-      if (get_expiry_time(table) <= node_.get_services().clock->get_purge_seconds()) {
+      if (get_expiry_time(table) <= context_.clock.get_purge_seconds()) {
         result = co_await delete_expired_snapshot(table);
       } else if (table.schema && co_await consult_witnesses(table)) {
         result = co_await write_pending_snapshot(table.table_id, true);
@@ -256,7 +254,7 @@ Task<> DroppedTableService::run_snapshot_loop() {
     Duration delay = awaited_witnesses_.empty() ? kSnapshotRetryDelay : kWitnessRetryDelay;
     for (const DroppedTable& table : state_.tables) {
       const WallSeconds remaining_seconds =
-          get_expiry_time(table) - node_.get_services().clock->get_purge_seconds();
+          get_expiry_time(table) - context_.clock.get_purge_seconds();
       delay = std::min<Duration>(delay, std::max<WallSeconds>(remaining_seconds, 1) * 1s);
     }
     co_await has_new_tables_.wait_for(delay);
@@ -267,13 +265,13 @@ Task<> DroppedTableService::run_snapshot_loop() {
 // part in a purge after the time of an old disk has also seen a later position of that disk.
 Task<bool> DroppedTableService::consult_witnesses(const DroppedTable& table) {
   if (verified_table_ids_.contains(table.table_id)) co_return true;
-  convergence::RecoveryContext& recovery = node_.get_services().recovery->get_context();
-  const auto metadata = node_.get_services().cluster->get_metadata();
+  convergence::RecoveryContext& recovery = context_.recovery.get_context();
+  const auto metadata = context_.get_services().cluster.get_metadata();
   // This avoids a placement of each table in each second of an outage.
   if (const auto awaited = awaited_witnesses_.find(table.table_id);
       awaited != awaited_witnesses_.end() &&
       metadata->get_node(awaited->second).state == cluster::MemberState::normal &&
-      !node_.get_services().cluster->is_node_up(awaited->second)) {
+      !context_.get_services().cluster.is_node_up(awaited->second)) {
     co_return false;
   }
   const SnapshotOrigin origin = co_await describe_origin(*metadata, *table.schema, "", 0);
@@ -286,7 +284,7 @@ Task<bool> DroppedTableService::consult_witnesses(const DroppedTable& table) {
       return boots != recovery.state.boots_by_witness.end() &&
              boots->second.second == recovery.state.boots.back().boot_id;
     };
-    if (!has_observed_boot() && node_.get_services().cluster->is_node_up(peer)) {
+    if (!has_observed_boot() && context_.get_services().cluster.is_node_up(peer)) {
       // Its handler first observes this node.
       const convergence::DeliveryWaitRequest request{.peer = origin.node_id, .is_log_only = true};
       std::ignore = co_await recovery.call_node(peer, request, kObservationTimeout);
@@ -309,30 +307,30 @@ Task<Result<>> DroppedTableService::write_unverified_snapshot(const DroppedTable
 
 Task<Result<>> DroppedTableService::write_pending_snapshot(TableId table_id, bool is_verified) {
   // Entries are removed only under this mutex.
-  const Semaphore::Permit permit = co_await node_.get_snapshot_mutex().acquire();
+  const Semaphore::Permit permit = co_await context_.snapshot_mutex.acquire();
   const auto find_table = [&] {
     return std::ranges::find(state_.tables, table_id, &DroppedTable::table_id);
   };
   if (find_table() == state_.tables.end()) co_return Result<>();
   const DroppedTable table = *find_table();
-  CO_RETURN_IF_ERROR(co_await create_dropped_table_snapshot(node_, table, is_verified));
+  CO_RETURN_IF_ERROR(co_await create_dropped_table_snapshot(context_, *this, table, is_verified));
   if (!is_verified) co_return Result<>();
   log_info("wrote snapshot {}, which is kept for dropped_table_retention_s={}", table.snapshot_name,
-           node_.get_configuration().dropped_table_retention_s.count());
+           context_.dropped_table_retention.count());
   find_table()->schema.reset();
   has_unpublished_change_.set();
   co_return Result<>();
 }
 
 Task<Result<>> DroppedTableService::delete_expired_snapshot(const DroppedTable& table) {
-  Semaphore::Permit permit = co_await node_.get_snapshot_mutex().acquire();
-  CO_RETURN_IF_ERROR(co_await rename_foreign_snapshot(node_, table));
+  Semaphore::Permit permit = co_await context_.snapshot_mutex.acquire();
+  CO_RETURN_IF_ERROR(co_await rename_foreign_snapshot(context_, table));
   permit.release();
   co_return co_await delete_snapshot(table.snapshot_name);
 }
 
 Task<Result<>> DroppedTableService::check_is_no_base(std::string name) {
-  const std::string& data_directory = node_.get_configuration().data_directory;
+  const std::string& data_directory = context_.data_directory;
   const Result<Snapshot> snapshot = co_await load_snapshot(data_directory, name);
   if (!snapshot) co_return Result<>();
   const std::optional<SnapshotOrigin>& origin = snapshot->manifest.origin;
@@ -350,8 +348,8 @@ Task<Result<>> DroppedTableService::check_is_no_base(std::string name) {
 
 Task<Result<>> DroppedTableService::delete_snapshot(std::string name) {
   CO_ASSIGN_OR_RETURN(const std::string directory,
-                      get_snapshot_directory(node_.get_configuration().data_directory, name));
-  const Semaphore::Permit permit = co_await node_.get_snapshot_mutex().acquire();
+                      get_snapshot_directory(context_.data_directory, name));
+  const Semaphore::Permit permit = co_await context_.snapshot_mutex.acquire();
   CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
   if (is_present) {
     CO_RETURN_IF_ERROR(co_await check_is_no_base(name));

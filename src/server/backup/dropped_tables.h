@@ -13,7 +13,7 @@
 
 namespace widecore::server {
 
-class Node;
+struct BackupContext;
 
 // The data that a DROP or a TRUNCATE removed.
 struct DroppedTable {
@@ -31,7 +31,7 @@ struct DroppedTable {
 // Returns the epoch of the node's ranges, unless it lacks data of them or they are moving. Neither
 // recovery nor a topology change copies a dropped table. The verification of the live tables does
 // not count, because a pending snapshot consults its own witnesses. Core 0 only.
-std::optional<uint64_t> find_intact_placement_epoch(Node& node);
+std::optional<uint64_t> find_intact_placement_epoch(BackupContext& context);
 
 // Tells the stores which tables to discard. It first writes each to a snapshot, which it deletes
 // after dropped_table_retention_s. A crash at any point loses no snapshot.
@@ -39,7 +39,7 @@ std::optional<uint64_t> find_intact_placement_epoch(Node& node);
 class DroppedTableService {
  public:
   // Call before recovery starts, which forgets the losses of dropped tables.
-  explicit DroppedTableService(Node& node);
+  explicit DroppedTableService(BackupContext& context);
 
   // The node must have its metadata. Errors: unsupported_version, io_error.
   Task<Result<>> start_service();
@@ -82,7 +82,7 @@ class DroppedTableService {
   Task<Result<>> delete_expired_snapshot(const DroppedTable& table);
   std::string get_state_path() const;
 
-  Node& node_;
+  BackupContext& context_;
   State state_;
   uint64_t loss_count_ = 0;
   // The pending tables that were dropped after this process had its disk verified.

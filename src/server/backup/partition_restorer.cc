@@ -5,9 +5,9 @@
 #include "model/merge.h"
 #include "replication/coordinator.h"
 #include "runtime/unix_time.h"
+#include "server/backup/backup_context.h"
 #include "server/backup/replica_retries.h"
 #include "server/backup/table_selection.h"
-#include "server/node.h"
 #include "storage/staged_partition.h"
 
 namespace widecore::server {
@@ -46,8 +46,8 @@ ByteBuffer merge_parts(const std::vector<ByteBuffer>& parts) {
 
 }  // namespace
 
-PartitionRestorer::PartitionRestorer(Node& node, WallSeconds min_expiry)
-    : node_(node), min_expiry_(min_expiry), in_flight_bytes_(kMaxInFlightBytes) {}
+PartitionRestorer::PartitionRestorer(BackupContext& context, WallSeconds min_expiry)
+    : context_(context), min_expiry_(min_expiry), in_flight_bytes_(kMaxInFlightBytes) {}
 
 void PartitionRestorer::begin_partition(const TableSchema& table,
                                         const PartitionConverter& converter, std::string key) {
@@ -99,7 +99,7 @@ Task<Result<>> PartitionRestorer::upload_buffered_parts() {
   Partition& partition = *partition_;
   if (partition.uploads.empty()) {
     for (std::string& key : list_current_keys(partition.table, partition.key)) {
-      partition.uploads.emplace_back(node_, partition.table, std::move(key));
+      partition.uploads.emplace_back(context_, partition.table, std::move(key));
     }
   }
   for (ByteBuffer& part : std::exchange(partition.buffered_parts, {})) {
@@ -157,11 +157,11 @@ Task<Result<>> PartitionRestorer::install_uploads() {
 
 Task<Result<>> PartitionRestorer::validate_mutation_size(Bytes content) {
   const TableSchema& table = partition_->table;
-  CoreServices& services = node_.get_services();
-  const auto replica_map = services.cluster->get_metadata()->find_replica_map(table.keyspace);
+  const BackupServices& services = context_.get_services();
+  const auto replica_map = services.cluster.get_metadata()->find_replica_map(table.keyspace);
   if (replica_map == nullptr) co_return Result<>();  // The write reports the dropped keyspace.
   for (const std::string& key : list_current_keys(table, partition_->key)) {
-    CO_RETURN_IF_ERROR(co_await services.coordinator->validate_write(
+    CO_RETURN_IF_ERROR(co_await services.coordinator.validate_write(
         *replica_map, {{table.table_id, compute_token(key), key}, content},
         get_monotonic_time() + kWriteTimeout));
   }
@@ -187,15 +187,15 @@ Task<> PartitionRestorer::write_mutation(const TableSchema& table,
 Task<Result<>> PartitionRestorer::attempt_write(const TableSchema& table,
                                                 const PartitionConverter& converter, Bytes key,
                                                 Bytes partition) {
-  CoreServices& services = node_.get_services();
-  const auto replica_map = services.cluster->get_metadata()->find_replica_map(table.keyspace);
+  const BackupServices& services = context_.get_services();
+  const auto replica_map = services.cluster.get_metadata()->find_replica_map(table.keyspace);
   if (replica_map == nullptr) {
     co_return make_error(ErrorCode::conflict, "keyspace {} was dropped", table.keyspace);
   }
   const WallSeconds now = get_wall_seconds();
   const ByteBuffer converted = converter.convert_partition(partition, now, min_expiry_);
   for (const std::string& current_key : list_current_keys(table, key)) {
-    CO_RETURN_IF_ERROR(co_await services.coordinator->write(
+    CO_RETURN_IF_ERROR(co_await services.coordinator.write(
         *replica_map, {{table.table_id, compute_token(current_key), current_key}, converted},
         {.consistency = ConsistencyLevel::all,
          .deadline = get_monotonic_time() + kWriteTimeout,

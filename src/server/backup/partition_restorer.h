@@ -11,7 +11,7 @@
 
 namespace widecore::server {
 
-class Node;
+struct BackupContext;
 
 // Writes partitions to all of their replicas, so that no read sees a part of one: a small partition
 // as one mutation, in the background, and a large one as a PartitionUpload. Await wait_for_writes()
@@ -19,7 +19,7 @@ class Node;
 class PartitionRestorer {
  public:
   // `min_expiry`: see PartitionConverter::convert_partition().
-  PartitionRestorer(Node& node, WallSeconds min_expiry);
+  PartitionRestorer(BackupContext& context, WallSeconds min_expiry);
 
   // Discards an unfinished partition. `table` and `converter` must outlive the object.
   void begin_partition(const TableSchema& table, const PartitionConverter& converter,
@@ -61,7 +61,7 @@ class PartitionRestorer {
   Task<Result<>> attempt_write(const TableSchema& table, const PartitionConverter& converter,
                                Bytes key, Bytes partition);
 
-  Node& node_;
+  BackupContext& context_;
   const WallSeconds min_expiry_;
   std::optional<Partition> partition_;
   Semaphore in_flight_bytes_;

@@ -6,9 +6,9 @@
 #include "model/features.h"
 #include "model/partition_writer.h"
 #include "replication/messages/repair_mutation.h"
+#include "server/backup/backup_context.h"
 #include "server/backup/replica_retries.h"
 #include "server/backup/table_selection.h"
-#include "server/node.h"
 #include "storage/staged_partition.h"
 
 namespace widecore::server {
@@ -19,8 +19,8 @@ constexpr size_t kMaxPartBytes = 16_MiB;
 
 }  // namespace
 
-PartitionUpload::PartitionUpload(Node& node, const TableSchema& table, std::string key)
-    : node_(node), table_(table), key_{table.table_id, compute_token(key), std::move(key)} {}
+PartitionUpload::PartitionUpload(BackupContext& context, const TableSchema& table, std::string key)
+    : context_(context), table_(table), key_{table.table_id, compute_token(key), std::move(key)} {}
 
 Task<Result<>> PartitionUpload::add_part(Bytes part) {
   const std::string start = std::max(start_, std::string(storage::find_first_boundary(part)));
@@ -45,7 +45,7 @@ Task<Result<>> PartitionUpload::install_partition() {
 }
 
 Result<std::vector<NodeId>> PartitionUpload::list_replicas() const {
-  const cluster::ClusterMetadata& metadata = *node_.get_services().cluster->get_metadata();
+  const cluster::ClusterMetadata& metadata = *context_.get_services().cluster.get_metadata();
   RETURN_IF_ERROR(check_table_is_unchanged(metadata.get_schema(), table_, "the restore"));
   const auto replica_map = metadata.find_replica_map(table_.keyspace);
   const auto replicas = replica_map->get_replicas(key_.token);
@@ -76,7 +76,7 @@ Task<Result<>> PartitionUpload::send_part(Bytes part, bool is_last) {
 
 Task<Result<>> PartitionUpload::attempt_first_part(Bytes part, bool is_last) {
   CO_ASSIGN_OR_RETURN(const std::vector<NodeId> replicas, list_replicas());
-  const NodeId local_node = node_.get_services().cluster->get_metadata()->get_local_node_id();
+  const NodeId local_node = context_.get_services().cluster.get_metadata()->get_local_node_id();
   staging_node_ = std::ranges::count(replicas, local_node) != 0 ? local_node : replicas.front();
   upload_id_ = get_random()();
   co_return co_await attempt_part(part, is_last);
@@ -84,7 +84,7 @@ Task<Result<>> PartitionUpload::attempt_first_part(Bytes part, bool is_last) {
 
 Task<Result<>> PartitionUpload::attempt_part(Bytes part, bool is_last) {
   return run_on_core(get_owning_core(), [this, part, is_last] {
-    return node_.get_services().repair->upload_part(
+    return context_.get_services().repair.upload_part(
         staging_node_, {upload_id_, part_count_, key_, ByteBuffer(part), start_, is_last},
         get_monotonic_time() + kBusyRetryTimeout);
   });
@@ -97,7 +97,7 @@ Task<Result<>> PartitionUpload::synchronize_replicas() {
                          staging_node_, key_.token);
   }
   CO_RETURN_IF_ERROR(co_await run_on_core(get_owning_core(), [&] {
-    return node_.get_services().repair->synchronize_partition(key_, replicas);
+    return context_.get_services().repair.synchronize_partition(key_, replicas);
   }));
   // A node that has gained the token meanwhile may have copied it before the installation.
   CO_ASSIGN_OR_RETURN(const std::vector<NodeId> later_replicas, list_replicas());
@@ -106,7 +106,7 @@ Task<Result<>> PartitionUpload::synchronize_replicas() {
 }
 
 CoreId PartitionUpload::get_owning_core() const {
-  const cluster::ClusterMetadata& metadata = *node_.get_services().cluster->get_metadata();
+  const cluster::ClusterMetadata& metadata = *context_.get_services().cluster.get_metadata();
   return metadata.get_owning_core(metadata.get_local_node_id(), key_.token);
 }
 

@@ -8,7 +8,7 @@
 
 namespace widecore::server {
 
-class Node;
+struct BackupContext;
 
 // Writes a partition that exceeds one mutation to all replicas, each of which installs it
 // atomically: one replica stages the parts, and the others copy the partition from it. Destruction
@@ -16,7 +16,7 @@ class Node;
 class PartitionUpload {
  public:
   // `table` must outlive the object.
-  PartitionUpload(Node& node, const TableSchema& table, std::string key);
+  PartitionUpload(BackupContext& context, const TableSchema& table, std::string key);
 
   // The parts must ascend by position. Only those up to the first one with an entry may extend the
   // header. Errors: not_ready: the cluster is being upgraded, or the token is moving. Also those of
@@ -34,7 +34,7 @@ class PartitionUpload {
   Task<Result<>> synchronize_replicas();
   CoreId get_owning_core() const;
 
-  Node& node_;
+  BackupContext& context_;
   const TableSchema& table_;
   const replication::OwnedPartitionKey key_;
   uint64_t upload_id_ = 0;

@@ -6,6 +6,7 @@
 #include "model/legacy_keys.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
+#include "server/backup/backup_context.h"
 #include "server/backup/partition_converter.h"
 #include "server/backup/partition_restorer.h"
 #include "server/backup/replica_retries.h"
@@ -14,7 +15,6 @@
 #include "server/backup/snapshot_format.h"
 #include "server/backup/snapshot_horizons.h"
 #include "server/backup/snapshot_reader.h"
-#include "server/node.h"
 #include "storage/table_archive.h"
 
 namespace widecore::server {
@@ -109,8 +109,8 @@ Result<RestoreTargets> match_tables(const SnapshotManifest& manifest,
   return targets;
 }
 
-Result<> check_target_is_unchanged(CoreServices& services, const TableSchema& target) {
-  return check_table_is_unchanged(services.cluster->get_metadata()->get_schema(), target,
+Result<> check_target_is_unchanged(const BackupServices& services, const TableSchema& target) {
+  return check_table_is_unchanged(services.cluster.get_metadata()->get_schema(), target,
                                   "the restore");
 }
 
@@ -148,20 +148,20 @@ Task<Result<std::vector<Snapshot>>> load_chain(const std::string& data_directory
 
 // An expired cell must not be purged before the versions that it hides arrive from another node's
 // snapshot. Returns the result of PurgeService::suspend_purging().
-Task<Result<WallSeconds>> hold_purging(CoreServices& services, const TableList& tables) {
+Task<Result<WallSeconds>> hold_purging(BackupContext& context, const TableList& tables) {
   std::vector<TableId> table_ids;
   for (const auto& table : tables) table_ids.push_back(table->table_id);
   co_return co_await call_replicas_with_retries(
-      [&] { return services.purge->suspend_purging(table_ids); });
+      [&] { return context.purge.suspend_purging(table_ids); });
 }
 
 // Call it after hold_purging(): if the cluster has no floors yet, its upgrade estimates them from
 // the holds.
-Task<Result<>> raise_timestamp_floors(CoreServices& services, const SnapshotManifest& manifest,
+Task<Result<>> raise_timestamp_floors(BackupContext& context, const SnapshotManifest& manifest,
                                       const RestoreTargets& targets, Duration purge_margin) {
-  const auto metadata = services.cluster->get_metadata();
+  const auto metadata = context.get_services().cluster.get_metadata();
   if (!is_feature_enabled(metadata->get_schema(), Feature::timestamp_floors)) co_return Result<>();
-  const WallSeconds max_time = services.purge->get_clock().get_median_seconds() - purge_margin / 1s;
+  const WallSeconds max_time = context.purge.get_clock().get_median_seconds() - purge_margin / 1s;
   const bool is_same_cluster = manifest.origin && is_from_this_cluster(manifest, *metadata);
   FloorChange change;
   for (const auto& [source_id, target] : targets) {
@@ -173,32 +173,32 @@ Task<Result<>> raise_timestamp_floors(CoreServices& services, const SnapshotMani
   }
   if (change.raised_floors.empty() && change.estimated_floors.empty()) co_return Result<>();
   co_return co_await call_replicas_with_retries(
-      [&] { return services.cluster->change_schema(change); });
+      [&] { return context.get_services().cluster.change_schema(change); });
 }
 
 // A snapshot of format version 1 may have any range, and may lack a deletion of any age.
-SnapshotOrigin estimate_origin(Node& node, const convergence::PurgeState& state,
+SnapshotOrigin estimate_origin(BackupContext& context, const convergence::PurgeState& state,
                                const RestoreTarget& target) {
   SnapshotOrigin origin;
   origin.placements[target.source->keyspace].ranges.push_back({.delivered_time = 0});
   // A table without writes may be that of a new cluster that applied the same statements.
   if (target.source->uuid == target.table->uuid &&
       state.find_first_write_time(target.table->table_id)) {
-    origin.cluster_id = node.get_services().cluster->get_metadata()->get_topology().cluster_id;
+    origin.cluster_id = context.get_services().cluster.get_metadata()->get_topology().cluster_id;
   }
   return origin;
 }
 
-Task<Result<>> check_no_deletion_is_purged(Node& node, const RestoreTargets& targets,
+Task<Result<>> check_no_deletion_is_purged(BackupContext& context, const RestoreTargets& targets,
                                            const TableList& tables) {
   CO_ASSIGN_OR_RETURN(const convergence::PurgeState state, co_await call_replicas_with_retries([&] {
-                        return fetch_purge_state(node, tables);
+                        return fetch_purge_state(context, tables);
                       }));
   for (const auto& [source_id, target] : targets) {
     co_await yield_if_needed();
-    const SnapshotOrigin estimate = estimate_origin(node, state, target);
+    const SnapshotOrigin estimate = estimate_origin(context, state, target);
     const SnapshotOrigin& origin = target.origin ? *target.origin : estimate;
-    if (!may_have_purged_deletions(node, state, origin, *target.source, *target.table)) continue;
+    if (!may_have_purged_deletions(context, state, origin, *target.source, *target.table)) continue;
     co_return make_error(
         ErrorCode::conflict,
         "nothing was restored: table {} may have purged deletions that followed the snapshot "
@@ -241,9 +241,9 @@ Result<> check_snapshot_kept_deletions(const RestoreTargets& targets) {
 // Restores data files on the current core.
 class FileRestorer {
  public:
-  FileRestorer(Node& node, const RestoreTargets& targets, WallSeconds min_expiry,
+  FileRestorer(BackupContext& context, const RestoreTargets& targets, WallSeconds min_expiry,
                ProgressCounter& progress)
-      : targets_(targets), progress_(progress), partition_restorer_(node, min_expiry) {}
+      : targets_(targets), progress_(progress), partition_restorer_(context, min_expiry) {}
 
   // Restores the calling core's share of the files.
   Task<Result<>> restore_chain(const std::vector<Snapshot>& chain) {
@@ -360,11 +360,12 @@ RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTarge
 
 }  // namespace
 
-Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request) {
-  const std::string& data_directory = node.get_configuration().data_directory;
+Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLedger& ledger,
+                                              RestoreRequest request) {
+  const std::string& data_directory = context.data_directory;
   CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot(data_directory, request.name));
   if (std::optional<SnapshotOrigin>& origin = snapshot.manifest.origin) {
-    estimate_final_horizons(node, snapshot.manifest.schema, *origin);
+    estimate_final_horizons(context, snapshot.manifest.schema, *origin);
     // A rollback that was found later is recorded only in the original directory.
     if (origin->is_pending) {
       origin->is_intact = false;
@@ -376,31 +377,30 @@ Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request
   RestoreSummary summary{chain[0].directory};
   CO_ASSIGN_OR_RETURN(
       const RestoreTargets targets,
-      match_tables(manifest, *node.get_services().cluster->get_metadata(), request, summary));
+      match_tables(manifest, *context.get_services().cluster.get_metadata(), request, summary));
   for (const Snapshot& part : chain) CO_RETURN_IF_ERROR(co_await check_data_files(part));
   if (!request.allows_purged_deletions) {
-    CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(node, targets, summary.targets));
+    CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(context, targets, summary.targets));
     CO_RETURN_IF_ERROR(check_snapshot_kept_deletions(targets));
   }
 
-  RestoreLedger& ledger = node.get_restore_ledger();
   CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));
   CO_ASSIGN_OR_RETURN(const WallSeconds min_expiry,
-                      co_await hold_purging(node.get_services(), summary.targets));
-  CO_RETURN_IF_ERROR(co_await raise_timestamp_floors(node.get_services(), manifest, targets,
-                                                     node.get_configuration().purge_margin_s));
+                      co_await hold_purging(context, summary.targets));
+  CO_RETURN_IF_ERROR(
+      co_await raise_timestamp_floors(context, manifest, targets, context.purge_margin));
   ProgressCounter progress(request.report_progress);
   RestoreReceipt receipt = make_receipt(manifest, targets, true);
   co_await ledger.add_earlier_losses(receipt);
   const auto outcomes = co_await run_on_all_cores([&]() -> Task<Result<RestoreOmissions>> {
     const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
-    FileRestorer restorer(node, targets, min_expiry, progress);
+    FileRestorer restorer(context, targets, min_expiry, progress);
     CO_RETURN_IF_ERROR(co_await restorer.restore_chain(chain));
     co_return restorer.get_omissions();
   });
   // A changed table also makes writes fail, with a less specific error.
   for (const auto& table : summary.targets) {
-    CO_RETURN_IF_ERROR(check_target_is_unchanged(node.get_services(), *table));
+    CO_RETURN_IF_ERROR(check_target_is_unchanged(context.get_services(), *table));
   }
   for (const Result<RestoreOmissions>& omissions : outcomes) {
     CO_RETURN_IF_ERROR(omissions);

@@ -10,7 +10,8 @@
 
 namespace widecore::server {
 
-class Node;
+class RestoreLedger;
+struct BackupContext;
 
 struct RestoreRequest {
   std::string name;
@@ -32,11 +33,12 @@ struct RestoreSummary {
 };
 
 // Writes the snapshot's rows to all of their replicas in this cluster, with their timestamps, and
-// records that in the node's RestoreLedger. It may be repeated. It runs on core 0 of a node that
+// records that in `ledger`. It may be repeated. It runs on core 0 of a node that
 // serves, and uses all cores.
 // Errors: invalid_argument, not_found: a table or a file is missing or differs, or a value is too
 //         large. conflict: a table was changed meanwhile, or may have purged deletions of the
 //         snapshot's rows. Those of the files and the coordinator.
-Task<Result<RestoreSummary>> restore_snapshot(Node& node, RestoreRequest request);
+Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLedger& ledger,
+                                              RestoreRequest request);
 
 }  // namespace widecore::server

@@ -11,8 +11,8 @@
 #include "convergence/recovery/replicated_spans.h"
 #include "rpc/rpc_service.h"
 #include "runtime/record_file.h"
+#include "server/backup/backup_context.h"
 #include "server/backup/table_selection.h"
-#include "server/node.h"
 
 namespace widecore::server {
 namespace {
@@ -96,21 +96,21 @@ std::vector<cluster::NodeInfo> list_queried_peers(const cluster::ClusterMetadata
 }
 
 // Adds the losses that `peer` knows to `losses`.
-Task<Result<>> fetch_losses(CoreServices& services, rpc::Endpoint peer, PermanentLosses& losses) {
+Task<Result<>> fetch_losses(const BackupServices& services, rpc::Endpoint peer,
+                            PermanentLosses& losses) {
   CO_ASSIGN_OR_RETURN(const std::optional<convergence::PurgeState> state,
-                      co_await services.rpc->call(peer, convergence::PurgeStateRequest(),
-                                                  get_monotonic_time() + kQueryTimeout));
+                      co_await services.rpc.call(peer, convergence::PurgeStateRequest(),
+                                                 get_monotonic_time() + kQueryTimeout));
   if (!state) co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
   losses.merge(PermanentLosses(state->get_permanent_losses()));
   co_return Result<>();
 }
 
 // Returns the local losses, which reach the purge state only with their rebuild.
-PermanentLosses list_pending_losses(CoreServices& services, bool includes_shared_spans) {
-  const std::vector<convergence::Loss>& local_losses =
-      services.recovery->get_context().state.losses;
+PermanentLosses list_pending_losses(BackupContext& context, bool includes_shared_spans) {
+  const std::vector<convergence::Loss>& local_losses = context.recovery.get_context().state.losses;
   if (local_losses.empty()) return {};
-  auto spans = convergence::list_replicated_spans(*services.cluster->get_metadata());
+  auto spans = convergence::list_replicated_spans(*context.get_services().cluster.get_metadata());
   std::erase_if(spans, [&](const convergence::ReplicatedSpan& span) {
     return span.current_replica_count == 0 ||
            (!includes_shared_spans && span.other_replicas.size() > span.gaining_replicas.size());
@@ -185,16 +185,17 @@ Task<> add_unrecoverable_losses(std::shared_ptr<const cluster::ClusterMetadata> 
 }
 
 // The pending losses are fetched first, so that one which is accepted meanwhile is not missed.
-Task<Result<Receipts>> fetch_receipts_and_losses(CoreServices& services, cluster::NodeInfo node,
+Task<Result<Receipts>> fetch_receipts_and_losses(const BackupServices& services,
+                                                 cluster::NodeInfo node,
                                                  PendingLosses& pending_losses,
                                                  PermanentLosses& losses) {
   const rpc::Endpoint peer = node.get_endpoint();
-  const Result<PermanentLosses> response = co_await services.rpc->call(
+  const Result<PermanentLosses> response = co_await services.rpc.call(
       peer, PendingLossQuery{.includes_shared_spans = true}, get_monotonic_time() + kQueryTimeout);
   CO_RETURN_IF_ERROR(response);
   add_pending_losses(pending_losses, node.id, *response);
   CO_RETURN_IF_ERROR(co_await fetch_losses(services, peer, losses));
-  co_return co_await services.rpc->call(peer, ReceiptQuery(), get_monotonic_time() + kQueryTimeout);
+  co_return co_await services.rpc.call(peer, ReceiptQuery(), get_monotonic_time() + kQueryTimeout);
 }
 
 bool overlaps_restored_ranges(const convergence::PermanentLoss& loss, const SnapshotOrigin& origin,
@@ -226,20 +227,18 @@ Task<> invalidate_lost_restores(Receipts& receipts, const PermanentLosses& losse
 
 }  // namespace
 
-RestoreLedger::RestoreLedger(Node& node) : node_(node) {
-  node.get_services().rpc->register_call_handler<ReceiptQuery>(
+RestoreLedger::RestoreLedger(BackupContext& context) : context_(context) {
+  context.get_services().rpc.register_call_handler<ReceiptQuery>(
       [this](rpc::Endpoint, ReceiptQuery) { return load_receipts(); });
-  node.get_services().rpc->register_call_handler<ReceiptCopy>(
+  context.get_services().rpc.register_call_handler<ReceiptCopy>(
       [this](rpc::Endpoint, ReceiptCopy copy) { return store_receipt(std::move(copy.receipt)); });
-  node.get_services().rpc->register_call_handler<PendingLossQuery>(
+  context.get_services().rpc.register_call_handler<PendingLossQuery>(
       [this](rpc::Endpoint, PendingLossQuery query) -> Task<Result<PermanentLosses>> {
-        co_return list_pending_losses(node_.get_services(), query.includes_shared_spans);
+        co_return list_pending_losses(context_, query.includes_shared_spans);
       });
 }
 
-std::string RestoreLedger::get_path() const {
-  return node_.get_configuration().data_directory + "/restores";
-}
+std::string RestoreLedger::get_path() const { return context_.data_directory + "/restores"; }
 
 Task<Result<Receipts>> RestoreLedger::load_receipts() {
   Result<Receipts> receipts = co_await load_record_file<Receipts>(kFormat, get_path());
@@ -255,7 +254,7 @@ Task<Result<std::monostate>> RestoreLedger::store_receipt(RestoreReceipt receipt
   const Semaphore::Permit permit = co_await update_mutex_.acquire();
   CO_ASSIGN_OR_RETURN(Receipts receipts, co_await load_receipts());
   merge_receipt(receipts, std::move(receipt));
-  erase_dropped_targets(receipts, node_.get_services().cluster->get_metadata()->get_schema());
+  erase_dropped_targets(receipts, context_.get_services().cluster.get_metadata()->get_schema());
   CO_RETURN_IF_ERROR(co_await save_record_file(kFormat, get_path(), receipts));
   co_return std::monostate();
 }
@@ -263,8 +262,8 @@ Task<Result<std::monostate>> RestoreLedger::store_receipt(RestoreReceipt receipt
 // A peer that cannot store its copy, such as one of an earlier release, does not stop a restore.
 Task<Result<>> RestoreLedger::record_receipt(RestoreReceipt receipt) {
   CO_RETURN_IF_ERROR(co_await store_receipt(receipt));
-  CoreServices& services = node_.get_services();
-  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  const BackupServices& services = context_.get_services();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster.get_metadata();
   const size_t node_count = metadata->get_nodes().size();
   // A copy may outlive the restored rows, so it must not count towards their coverage.
   for (RestoredTable& table : receipt.tables) table.is_finished = false;
@@ -273,9 +272,9 @@ Task<Result<>> RestoreLedger::record_receipt(RestoreReceipt receipt) {
   for (size_t distance = 1; distance < node_count && calls.size() < kPeerCopyCount; ++distance) {
     const cluster::NodeInfo& peer =
         metadata->get_node((metadata->get_local_node_id() + distance) % node_count);
-    if (!peer.is_participant() || !services.cluster->is_node_up(peer.id)) continue;
+    if (!peer.is_participant() || !services.cluster.is_node_up(peer.id)) continue;
     calls.push_back(
-        services.rpc->call(peer.get_endpoint(), copy, get_monotonic_time() + kQueryTimeout));
+        services.rpc.call(peer.get_endpoint(), copy, get_monotonic_time() + kQueryTimeout));
   }
   std::ignore = co_await when_all(std::move(calls));
   co_return Result<>();
@@ -283,11 +282,11 @@ Task<Result<>> RestoreLedger::record_receipt(RestoreReceipt receipt) {
 
 // A loss that only an unreachable node knows will count as a later one.
 Task<> RestoreLedger::add_earlier_losses(RestoreReceipt& receipt) {
-  CoreServices& services = node_.get_services();
-  PermanentLosses losses = services.purge_gate->get_state().get_permanent_losses();
+  const BackupServices& services = context_.get_services();
+  PermanentLosses losses = services.purge_gate.get_state().get_permanent_losses();
   std::vector<Task<Result<>>> queries;
-  for (const cluster::NodeInfo& peer : list_queried_peers(*services.cluster->get_metadata())) {
-    if (!services.cluster->is_node_up(peer.id)) continue;
+  for (const cluster::NodeInfo& peer : list_queried_peers(*services.cluster.get_metadata())) {
+    if (!services.cluster.is_node_up(peer.id)) continue;
     queries.push_back(fetch_losses(services, peer.get_endpoint(), losses));
   }
   std::ignore = co_await when_all(std::move(queries));
@@ -301,12 +300,12 @@ Task<> RestoreLedger::add_earlier_losses(RestoreReceipt& receipt) {
 Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
   ClusterReceipts collected;
   CO_ASSIGN_OR_RETURN(collected.receipts, co_await load_receipts());
-  CoreServices& services = node_.get_services();
-  PermanentLosses losses = services.purge_gate->get_state().get_permanent_losses();
-  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  const BackupServices& services = context_.get_services();
+  PermanentLosses losses = services.purge_gate.get_state().get_permanent_losses();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster.get_metadata();
   PendingLosses pending_losses;
   add_pending_losses(pending_losses, metadata->get_local_node_id(),
-                     list_pending_losses(services, /*includes_shared_spans=*/true));
+                     list_pending_losses(context_, /*includes_shared_spans=*/true));
   std::vector<IpAddress> addresses;
   std::vector<Task<Result<Receipts>>> queries;
   for (const cluster::NodeInfo& peer : list_queried_peers(*metadata)) {

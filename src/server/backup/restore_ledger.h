@@ -11,7 +11,7 @@
 
 namespace widecore::server {
 
-class Node;
+struct BackupContext;
 
 // A column of a snapshot's table, outside the primary key.
 struct SourceColumn {
@@ -57,7 +57,7 @@ struct ClusterReceipts {
 class RestoreLedger {
  public:
   // Starts answering the other nodes.
-  explicit RestoreLedger(Node& node);
+  explicit RestoreLedger(BackupContext& context);
 
   // Sets the earlier_loss_ids of each table. Call it before the first write of the restore.
   Task<> add_earlier_losses(RestoreReceipt& receipt);
@@ -72,7 +72,7 @@ class RestoreLedger {
   Task<Result<std::monostate>> store_receipt(RestoreReceipt receipt);
   Task<Result<std::vector<RestoreReceipt>>> load_receipts();
 
-  Node& node_;
+  BackupContext& context_;
   Semaphore update_mutex_{1};
 };
 

@@ -8,10 +8,10 @@
 #include "model/features.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
+#include "server/backup/backup_context.h"
 #include "server/backup/dropped_tables.h"
 #include "server/backup/snapshot_format.h"
 #include "server/backup/snapshot_horizons.h"
-#include "server/node.h"
 #include "storage/partition_snapshot.h"
 #include "storage/store.h"
 #include "storage/table_archive.h"
@@ -46,7 +46,7 @@ ByteBuffer remove_dropped_cells(Bytes partition, const CleanupRule& rule) {
 // parts are in several chunks.
 class TableReader {
  public:
-  TableReader(CoreServices& services, TableId table_id, LostSpanPolicy policy)
+  TableReader(const BackupServices& services, TableId table_id, LostSpanPolicy policy)
       : services_(services), table_id_(table_id), policy_(policy) {}
 
   bool is_at_end() const { return !start_; }
@@ -77,7 +77,7 @@ class TableReader {
     const MonotonicTime deadline = get_monotonic_time() + kQuarantineTimeout;
     while (true) {
       auto chunk =
-          co_await load_chunk(*services_.store, services_.purge_gate->get_frozen_gate(), bounds,
+          co_await load_chunk(services_.store, services_.purge_gate.get_frozen_gate(), bounds,
                               kRecordBytes, policy_, kRowPartBytes, partition_snapshot_.get());
       if (chunk || chunk.error().code != ErrorCode::corruption || policy_ == LostSpanPolicy::fail ||
           get_monotonic_time() >= deadline) {
@@ -91,7 +91,7 @@ class TableReader {
       PartitionKey key) {
     const MonotonicTime deadline = get_monotonic_time() + kPartitionSnapshotTimeout;
     while (true) {
-      auto snapshot = services_.store->open_partition_snapshot(key);
+      auto snapshot = services_.store.open_partition_snapshot(key);
       if (snapshot || snapshot.error().code != ErrorCode::overloaded ||
           get_monotonic_time() >= deadline) {
         co_return snapshot;
@@ -100,7 +100,7 @@ class TableReader {
     }
   }
 
-  CoreServices& services_;
+  const BackupServices& services_;
   const TableId table_id_;
   const LostSpanPolicy policy_;
   std::optional<convergence::DataBoundary> start_ = convergence::DataBoundary();
@@ -111,7 +111,8 @@ class TableReader {
 // Writes the data file and the index file of the current core.
 class CoreSnapshotWriter {
  public:
-  CoreSnapshotWriter(CoreServices& services, LostSpanPolicy policy, ProgressCounter& progress)
+  CoreSnapshotWriter(const BackupServices& services, LostSpanPolicy policy,
+                     ProgressCounter& progress)
       : services_(services), policy_(policy), progress_(progress) {}
 
   // Returns the sizes of the two files. `base` may be null.
@@ -172,7 +173,7 @@ class CoreSnapshotWriter {
     co_return Result<>();
   }
 
-  CoreServices& services_;
+  const BackupServices& services_;
   const LostSpanPolicy policy_;
   ProgressCounter& progress_;
   SnapshotFile<SnapshotRecord> data_file_;
@@ -211,19 +212,21 @@ Result<> check_schema_was_stable(const Schema& current_schema, const Schema& sel
 }
 
 // A range that moves or is lost leaves holes too, even if it has been recovered since.
-Task<Result<>> check_data_was_stable(Node& node, const cluster::ClusterMetadata& original,
+Task<Result<>> check_data_was_stable(BackupContext& context,
+                                     const DroppedTableService& dropped_tables,
+                                     const cluster::ClusterMetadata& original,
                                      uint64_t original_loss_count, const Schema& selected_schema) {
-  CoreServices& services = node.get_services();
-  if (services.recovery->get_status().is_recovering() ||
-      node.get_dropped_tables().get_loss_count() != original_loss_count) {
+  const BackupServices& services = context.get_services();
+  if (context.recovery.get_status().is_recovering() ||
+      dropped_tables.get_loss_count() != original_loss_count) {
     co_return make_error(ErrorCode::not_ready, "the node is recovering data");
   }
-  if (services.cluster->get_metadata()->get_topology().epoch != original.get_topology().epoch) {
+  if (services.cluster.get_metadata()->get_topology().epoch != original.get_topology().epoch) {
     co_return make_error(ErrorCode::conflict, "the ring changed during the snapshot");
   }
   // Each core omits the columns that are dropped in its own metadata.
   for (const Result<>& result : co_await run_on_all_cores([&] {
-         return check_schema_was_stable(node.get_services().cluster->get_metadata()->get_schema(),
+         return check_schema_was_stable(context.get_services().cluster.get_metadata()->get_schema(),
                                         selected_schema);
        })) {
     CO_RETURN_IF_ERROR(result);
@@ -232,7 +235,7 @@ Task<Result<>> check_data_was_stable(Node& node, const cluster::ClusterMetadata&
 }
 
 // Writes everything but the manifest, and sets its file sizes.
-Task<Result<>> write_content_files(Node& node, Snapshot& snapshot, const Snapshot* base,
+Task<Result<>> write_content_files(BackupContext& context, Snapshot& snapshot, const Snapshot* base,
                                    LostSpanPolicy policy, ProgressCounter& progress) {
   SnapshotManifest& manifest = snapshot.manifest;
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot.directory));
@@ -240,7 +243,7 @@ Task<Result<>> write_content_files(Node& node, Snapshot& snapshot, const Snapsho
   manifest.index_file_sizes.clear();
   for (const auto& sizes :
        co_await run_on_all_cores([&]() -> Task<Result<std::pair<uint64_t, uint64_t>>> {
-         CoreSnapshotWriter writer(node.get_services(), policy, progress);
+         CoreSnapshotWriter writer(context.get_services(), policy, progress);
          co_return co_await writer.write_files(snapshot, base);
        })) {
     CO_RETURN_IF_ERROR(sizes);
@@ -251,12 +254,12 @@ Task<Result<>> write_content_files(Node& node, Snapshot& snapshot, const Snapsho
 }
 
 // Writes everything but the manifest, and sets its archives.
-Task<Result<>> link_table_files(Node& node, Snapshot& snapshot, TableId table_id) {
+Task<Result<>> link_table_files(BackupContext& context, Snapshot& snapshot, TableId table_id) {
   CO_RETURN_IF_ERROR(co_await create_directories(snapshot.directory));
   std::vector<storage::ManifestTable> archives;
   std::vector<storage::TokenSpan>& lost_spans = snapshot.manifest.origin->lost_spans;
   for (auto& archive : co_await run_on_all_cores([&] {
-         return storage::create_table_archive(*node.get_services().store, table_id,
+         return storage::create_table_archive(context.get_services().store, table_id,
                                               snapshot.get_archive_prefix(get_core_id()));
        })) {
     CO_RETURN_IF_ERROR(archive);
@@ -264,7 +267,7 @@ Task<Result<>> link_table_files(Node& node, Snapshot& snapshot, TableId table_id
     archives.push_back(std::move(*archive));
   }
   for (const bool has_lost_data :
-       co_await run_on_all_cores([&] { return node.get_services().store->has_lost_data(); })) {
+       co_await run_on_all_cores([&] { return context.get_services().store.has_lost_data(); })) {
     if (has_lost_data) lost_spans = {storage::TokenSpan{}};
   }
   // This also makes the links durable.
@@ -275,10 +278,9 @@ Task<Result<>> link_table_files(Node& node, Snapshot& snapshot, TableId table_id
 }
 
 // Makes `manifest` refer to the snapshot `name`, and returns that snapshot.
-Task<Result<Snapshot>> attach_base(Node& node, std::string name, const SnapshotOrigin& origin,
-                                   SnapshotManifest& manifest) {
-  CO_ASSIGN_OR_RETURN(Snapshot base,
-                      co_await load_snapshot(node.get_configuration().data_directory, name));
+Task<Result<Snapshot>> attach_base(BackupContext& context, std::string name,
+                                   const SnapshotOrigin& origin, SnapshotManifest& manifest) {
+  CO_ASSIGN_OR_RETURN(Snapshot base, co_await load_snapshot(context.data_directory, name));
   const std::optional<SnapshotOrigin>& base_origin = base.manifest.origin;
   if (!base_origin || base_origin->cluster_id != origin.cluster_id ||
       base_origin->node_id != origin.node_id ||
@@ -310,21 +312,22 @@ Task<Result<>> check_space_for_copy(const std::string& directory, uint64_t sstab
 }
 
 // For a directory that cannot have links to the table's files, as on another filesystem.
-Task<Result<>> copy_table_rows(Node& node, Snapshot& snapshot, TableId table_id) {
+Task<Result<>> copy_table_rows(BackupContext& context, Snapshot& snapshot, TableId table_id) {
   CO_RETURN_IF_ERROR(co_await remove_directory_tree(snapshot.directory));
   uint64_t sstable_bytes = 0;
   for (const uint64_t size : co_await run_on_all_cores(
-           [&] { return node.get_services().store->get_table_bytes(table_id); })) {
+           [&] { return context.get_services().store.get_table_bytes(table_id); })) {
     sstable_bytes += size;
   }
   CO_RETURN_IF_ERROR(
       co_await check_space_for_copy(get_parent_directory(snapshot.directory), sstable_bytes));
   ProgressCounter progress;
   const Result<> result =
-      co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::fail, progress);
+      co_await write_content_files(context, snapshot, nullptr, LostSpanPolicy::fail, progress);
   if (result || result.error().code != ErrorCode::corruption) co_return result;
   snapshot.manifest.origin->is_intact = false;
-  co_return co_await write_content_files(node, snapshot, nullptr, LostSpanPolicy::ignore, progress);
+  co_return co_await write_content_files(context, snapshot, nullptr, LostSpanPolicy::ignore,
+                                         progress);
 }
 
 // Writes the data file that has the index of the archive, and returns its size.
@@ -460,10 +463,10 @@ bool is_automatic_snapshot(const SnapshotManifest& manifest, const DroppedTable&
 
 // Adds the lost spans of `table` that were noticed after its snapshot was written. A range that the
 // node has gained since is also recorded as lost, but is not in the snapshot.
-Task<Result<>> record_later_losses(Node& node, const DroppedTable& table, bool is_verified) {
-  CO_ASSIGN_OR_RETURN(
-      Snapshot snapshot,
-      co_await load_snapshot(node.get_configuration().data_directory, table.snapshot_name));
+Task<Result<>> record_later_losses(BackupContext& context, const DroppedTable& table,
+                                   bool is_verified) {
+  CO_ASSIGN_OR_RETURN(Snapshot snapshot,
+                      co_await load_snapshot(context.data_directory, table.snapshot_name));
   if (!snapshot.manifest.origin) co_return Result<>();
   SnapshotOrigin& origin = *snapshot.manifest.origin;
   const size_t recorded_count = origin.lost_spans.size();
@@ -485,11 +488,13 @@ Task<Result<>> record_later_losses(Node& node, const DroppedTable& table, bool i
 
 }  // namespace
 
-Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest request) {
-  const Semaphore::Permit permit = co_await node.get_snapshot_mutex().acquire();
-  CoreServices& services = node.get_services();
+Task<Result<SnapshotSummary>> create_snapshot(BackupContext& context,
+                                              const DroppedTableService& dropped_tables,
+                                              SnapshotRequest request) {
+  const Semaphore::Permit permit = co_await context.snapshot_mutex.acquire();
+  const BackupServices& services = context.get_services();
   // A node that has missed a DROP would save the dropped data.
-  const Result<> caught_up = co_await services.cluster->catch_up_with_log();
+  const Result<> caught_up = co_await services.cluster.catch_up_with_log();
   if (!caught_up && !request.allows_stale_schema) {
     co_return make_error(caught_up.error().code,
                          "this node cannot confirm that its schema is current: {}; "
@@ -500,48 +505,51 @@ Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest reques
   const std::string name =
       request.name.value_or(std::to_string(start_microseconds / kMicrosecondsPerSecond));
   CO_ASSIGN_OR_RETURN(const std::string directory,
-                      get_snapshot_directory(node.get_configuration().data_directory, name));
+                      get_snapshot_directory(context.data_directory, name));
   CO_ASSIGN_OR_RETURN(const bool is_present, co_await check_path_exists(directory));
   if (is_present) co_return make_error(ErrorCode::already_exists, "{} already exists", directory);
-  const uint64_t loss_count = node.get_dropped_tables().get_loss_count();
-  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  const uint64_t loss_count = dropped_tables.get_loss_count();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster.get_metadata();
   Snapshot snapshot{directory};
   SnapshotManifest& manifest = snapshot.manifest;
   CO_ASSIGN_OR_RETURN(manifest.schema,
                       select_tables(metadata->get_schema(), request.selection, "the cluster"));
-  CO_RETURN_IF_ERROR(co_await check_data_was_stable(node, *metadata, loss_count, manifest.schema));
+  CO_RETURN_IF_ERROR(co_await check_data_was_stable(context, dropped_tables, *metadata, loss_count,
+                                                    manifest.schema));
   SnapshotOrigin& origin = manifest.origin.emplace(
       co_await describe_origin(*metadata, manifest.schema, name, start_microseconds));
   origin.is_intact &= caught_up.has_value();
   std::optional<Snapshot> base;
   if (request.base_name) {
-    CO_ASSIGN_OR_RETURN(base, co_await attach_base(node, *request.base_name, origin, manifest));
+    CO_ASSIGN_OR_RETURN(base, co_await attach_base(context, *request.base_name, origin, manifest));
   }
 
-  co_await run_on_all_cores([&] { node.get_services().purge_gate->freeze_horizons(); });
-  record_final_horizons(node, manifest.schema, origin);
-  record_former_horizons(node, manifest.schema, origin);
-  co_await record_delivered_times(node, origin);
+  co_await run_on_all_cores([&] { context.get_services().purge_gate.freeze_horizons(); });
+  record_final_horizons(context, manifest.schema, origin);
+  record_former_horizons(context, manifest.schema, origin);
+  co_await record_delivered_times(context, origin);
   ProgressCounter progress(request.report_progress);
-  Result<> result = co_await write_content_files(node, snapshot, base ? &*base : nullptr,
+  Result<> result = co_await write_content_files(context, snapshot, base ? &*base : nullptr,
                                                  LostSpanPolicy::fail, progress);
-  co_await run_on_all_cores([&] { node.get_services().purge_gate->unfreeze_horizons(); });
+  co_await run_on_all_cores([&] { context.get_services().purge_gate.unfreeze_horizons(); });
   // Compaction may have used floors that were raised during the snapshot.
   if (is_feature_enabled(manifest.schema, Feature::timestamp_floors)) {
-    const Schema& schema = node.get_services().cluster->get_metadata()->get_schema();
+    const Schema& schema = context.get_services().cluster.get_metadata()->get_schema();
     manifest.schema.timestamp_floors = schema.timestamp_floors;
   }
-  if (result) result = co_await check_data_was_stable(node, *metadata, loss_count, manifest.schema);
+  if (result)
+    result = co_await check_data_was_stable(context, dropped_tables, *metadata, loss_count,
+                                            manifest.schema);
   if (result) result = co_await write_snapshot_manifest(snapshot);
   CO_RETURN_IF_ERROR(co_await remove_if_failed(std::move(result), directory));
   co_return SnapshotSummary{directory, progress.get_byte_count()};
 }
 
-Task<Result<bool>> rename_foreign_snapshot(Node& node, const DroppedTable& table) {
-  const std::string& data_directory = node.get_configuration().data_directory;
+Task<Result<bool>> rename_foreign_snapshot(BackupContext& context, const DroppedTable& table) {
+  const std::string& data_directory = context.data_directory;
   const Result<Snapshot> snapshot = co_await load_snapshot(data_directory, table.snapshot_name);
   if (snapshot ? is_automatic_snapshot(snapshot->manifest, table,
-                                       *node.get_services().cluster->get_metadata())
+                                       *context.get_services().cluster.get_metadata())
                : snapshot.error().code == ErrorCode::not_found) {
     co_return true;
   }
@@ -559,41 +567,41 @@ Task<Result<bool>> rename_foreign_snapshot(Node& node, const DroppedTable& table
   co_return snapshot.has_value();
 }
 
-Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table,
-                                             bool is_verified) {
-  CO_ASSIGN_OR_RETURN(
-      const std::string directory,
-      get_snapshot_directory(node.get_configuration().data_directory, table.snapshot_name));
+Task<Result<>> create_dropped_table_snapshot(BackupContext& context,
+                                             const DroppedTableService& dropped_tables,
+                                             const DroppedTable& table, bool is_verified) {
+  CO_ASSIGN_OR_RETURN(const std::string directory,
+                      get_snapshot_directory(context.data_directory, table.snapshot_name));
   // After a crash, the stores may have discarded the data of a complete snapshot.
-  CO_ASSIGN_OR_RETURN(const bool is_data_retained, co_await rename_foreign_snapshot(node, table));
+  CO_ASSIGN_OR_RETURN(const bool is_data_retained,
+                      co_await rename_foreign_snapshot(context, table));
   CO_ASSIGN_OR_RETURN(const bool is_complete, co_await check_snapshot_is_complete(directory));
-  if (is_complete) co_return co_await record_later_losses(node, table, is_verified);
+  if (is_complete) co_return co_await record_later_losses(context, table, is_verified);
   CO_RETURN_IF_ERROR(co_await remove_directory_tree(directory));
-  CoreServices& services = node.get_services();
-  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster->get_metadata();
+  const BackupServices& services = context.get_services();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster.get_metadata();
   // The end of that second, so that it is later than every other snapshot of the table.
   const int64_t drop_microseconds = (int64_t{table.drop_time} + 1) * kMicrosecondsPerSecond - 1;
   Snapshot snapshot{directory, {*table.schema}};
   SnapshotOrigin& origin = snapshot.manifest.origin.emplace(
       co_await describe_origin(*metadata, *table.schema, table.snapshot_name, drop_microseconds));
   origin.is_pending = !is_verified;
-  estimate_final_horizons(node, *table.schema, origin);
-  record_former_horizons(node, *table.schema, origin);
+  estimate_final_horizons(context, *table.schema, origin);
+  record_former_horizons(context, *table.schema, origin);
   // `table` is a copy, which a loss during the writing does not update.
   const auto find_entry = [&] {
-    return std::ranges::find(node.get_dropped_tables().get_tables(), table.table_id,
-                             &DroppedTable::table_id);
+    return std::ranges::find(dropped_tables.get_tables(), table.table_id, &DroppedTable::table_id);
   };
   const auto check_ranges_are_intact = [&] {
     const std::optional<uint64_t> intact_epoch = find_entry()->intact_placement_epoch;
-    return intact_epoch && intact_epoch == find_intact_placement_epoch(node);
+    return intact_epoch && intact_epoch == find_intact_placement_epoch(context);
   };
   origin.is_intact &= is_data_retained && check_ranges_are_intact();
 
-  Result<> result = co_await link_table_files(node, snapshot, table.table_id);
+  Result<> result = co_await link_table_files(context, snapshot, table.table_id);
   if (!result && result.error().code != ErrorCode::disk_full) {
     log_info("snapshot {} is written as a copy: {}", table.snapshot_name, result.error().message);
-    result = co_await copy_table_rows(node, snapshot, table.table_id);
+    result = co_await copy_table_rows(context, snapshot, table.table_id);
   }
   origin.is_intact &= check_ranges_are_intact();
   std::ranges::copy(find_entry()->lost_spans, std::back_inserter(origin.lost_spans));
@@ -601,10 +609,11 @@ Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& tab
   co_return co_await remove_if_failed(std::move(result), directory);
 }
 
-Task<Result<>> merge_linked_snapshots(Node& node) {
+Task<Result<>> merge_linked_snapshots(BackupContext& context,
+                                      const DroppedTableService& dropped_tables) {
   // The stores keep the files of a pending snapshot, and do not know its dropped columns.
   const MonotonicTime deadline = get_monotonic_time() + kPendingSnapshotTimeout;
-  while (const size_t pending_count = node.get_dropped_tables().count_pending_snapshots()) {
+  while (const size_t pending_count = dropped_tables.count_pending_snapshots()) {
     if (get_monotonic_time() >= deadline) {
       co_return make_error(ErrorCode::not_ready,
                            "{} snapshots of dropped tables are pending, and may still hold deleted "
@@ -614,8 +623,8 @@ Task<Result<>> merge_linked_snapshots(Node& node) {
     }
     co_await sleep_for(kPendingSnapshotPollInterval);
   }
-  const Semaphore::Permit permit = co_await node.get_snapshot_mutex().acquire();
-  const std::string root = get_snapshots_directory(node.get_configuration().data_directory);
+  const Semaphore::Permit permit = co_await context.snapshot_mutex.acquire();
+  const std::string root = get_snapshots_directory(context.data_directory);
   const auto entries = co_await list_directory(root);
   if (!entries && entries.error().code == ErrorCode::not_found) co_return Result<>();
   CO_RETURN_IF_ERROR(entries);

@@ -10,7 +10,8 @@
 // These run on core 0 of a node that serves, and use all cores.
 namespace widecore::server {
 
-class Node;
+class DroppedTableService;
+struct BackupContext;
 struct DroppedTable;
 
 struct SnapshotRequest {
@@ -31,25 +32,29 @@ struct SnapshotSummary {
 // Errors: already_exists. not_ready: the node is recovering data. unavailable: its schema may be
 //         outdated. conflict: a table was changed meanwhile. Those of storage. No files then
 //         remain.
-Task<Result<SnapshotSummary>> create_snapshot(Node& node, SnapshotRequest request);
+Task<Result<SnapshotSummary>> create_snapshot(BackupContext& context,
+                                              const DroppedTableService& dropped_tables,
+                                              SnapshotRequest request);
 
 // Renames a snapshot that has the name of this node's snapshot of `table` but is another, such as
 // one of another cluster. Returns false if its manifest is unreadable, so that it may have been
 // this node's. The caller holds the node's snapshot mutex. Errors: those of the filesystem.
-Task<Result<bool>> rename_foreign_snapshot(Node& node, const DroppedTable& table);
+Task<Result<bool>> rename_foreign_snapshot(BackupContext& context, const DroppedTable& table);
 
 // Links the files that the stores still have of `table`, or else copies its rows. A snapshot
 // that is complete already only gets the further lost spans. Its manifest is pending until a call
 // has `is_verified`. The caller holds the node's snapshot mutex.
 // Errors: disk_full: the copy would leave little space. Those of storage.
-Task<Result<>> create_dropped_table_snapshot(Node& node, const DroppedTable& table,
-                                             bool is_verified);
+Task<Result<>> create_dropped_table_snapshot(BackupContext& context,
+                                             const DroppedTableService& dropped_tables,
+                                             const DroppedTable& table, bool is_verified);
 
 // Linked SSTables also hold what was deleted before their snapshot. This replaces them by data
 // files with the merged rows, in each snapshot. A crash loses no snapshot.
 // Errors: disk_full: a copy would leave little space. not_ready: a snapshot stays pending.
 //         corruption: a snapshot is unreadable, and is left as it is. conflict: the data files of
 //         an automatic snapshot have dropped columns. Those of storage.
-Task<Result<>> merge_linked_snapshots(Node& node);
+Task<Result<>> merge_linked_snapshots(BackupContext& context,
+                                      const DroppedTableService& dropped_tables);
 
 }  // namespace widecore::server

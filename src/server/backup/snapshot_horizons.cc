@@ -8,8 +8,8 @@
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_messages.h"
 #include "convergence/recovery/recovery_service.h"
+#include "server/backup/backup_context.h"
 #include "server/backup/table_selection.h"
-#include "server/node.h"
 
 namespace widecore::server {
 namespace {
@@ -18,16 +18,17 @@ constexpr Duration kDeliveryTimeout = 8s;
 constexpr Duration kStateTimeout = 10s;
 
 // Returns true if the local node has every write that `holder` had at the call.
-Task<bool> check_delivery(CoreServices& services, NodeId holder, NodeId local_id) {
-  if (!services.cluster->is_node_up(holder)) co_return false;
-  const auto losses = co_await services.recovery->get_context().call_node(
+Task<bool> check_delivery(BackupContext& context, NodeId holder, NodeId local_id) {
+  if (!context.get_services().cluster.is_node_up(holder)) co_return false;
+  const auto losses = co_await context.recovery.get_context().call_node(
       holder, convergence::DeliveryWaitRequest{.peer = local_id}, kDeliveryTimeout);
   co_return losses && losses->empty();
 }
 
 // Returns the least and the greatest horizon of the tokens of `span`.
-std::pair<WallSeconds, WallSeconds> find_horizon_bounds(Node& node, storage::TokenSpan span) {
-  const convergence::PurgeState& state = node.get_services().purge_gate->get_state();
+std::pair<WallSeconds, WallSeconds> find_horizon_bounds(BackupContext& context,
+                                                        storage::TokenSpan span) {
+  const convergence::PurgeState& state = context.get_services().purge_gate.get_state();
   std::pair<WallSeconds, WallSeconds> bounds(UINT32_MAX, 0);
   state.list_matching_spans(state, span, [&](const auto& range, const auto& /*other*/) {
     bounds = {std::min(bounds.first, range.horizon.time),
@@ -37,43 +38,44 @@ std::pair<WallSeconds, WallSeconds> find_horizon_bounds(Node& node, storage::Tok
   return bounds;
 }
 
-WallSeconds subtract_margins(Node& node, const SnapshotOrigin& origin, int margin_count) {
-  return std::max<int64_t>(0, origin.start_microseconds / 1'000'000 -
-                                  margin_count * node.get_configuration().purge_margin_s.count());
+WallSeconds subtract_margins(BackupContext& context, const SnapshotOrigin& origin,
+                             int margin_count) {
+  return std::max<int64_t>(
+      0, origin.start_microseconds / 1'000'000 - margin_count * context.purge_margin.count());
 }
 
 }  // namespace
 
-Task<> record_delivered_times(Node& node, SnapshotOrigin& origin) {
+Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin) {
   const std::set<NodeId> holders = list_other_replicas(origin);
   std::vector<Task<bool>> checks;
   checks.reserve(holders.size());
   for (const NodeId holder : holders) {
-    checks.push_back(check_delivery(node.get_services(), holder, origin.node_id));
+    checks.push_back(check_delivery(context, holder, origin.node_id));
   }
   std::map<NodeId, bool> has_delivered = {{origin.node_id, true}};
   auto holder = holders.begin();
   for (const bool result : co_await when_all(std::move(checks))) has_delivered[*holder++] = result;
 
   // The coordinator of a later write may have a clock that is slow by the margin.
-  const WallSeconds start_time = subtract_margins(node, origin, 1);
+  const WallSeconds start_time = subtract_margins(context, origin, 1);
   for (auto& [keyspace, placement] : origin.placements) {
     for (ReplicatedRange& range : placement.ranges) {
       range.is_caught_up =
           std::ranges::all_of(range.replicas, [&](NodeId id) { return has_delivered.at(id); });
       range.delivered_time =
-          range.is_caught_up ? start_time : find_horizon_bounds(node, range.span).first;
+          range.is_caught_up ? start_time : find_horizon_bounds(context, range.span).first;
     }
   }
 }
 
-void record_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& origin) {
+void record_final_horizons(BackupContext& context, const Schema& schema, SnapshotOrigin& origin) {
   for (auto& [keyspace, placement] : origin.placements) {
     for (ReplicatedRange& range : placement.ranges) {
-      range.final_horizon = find_horizon_bounds(node, range.span).second;
+      range.final_horizon = find_horizon_bounds(context, range.span).second;
     }
   }
-  const Schema& current_schema = node.get_services().cluster->get_metadata()->get_schema();
+  const Schema& current_schema = context.get_services().cluster.get_metadata()->get_schema();
   for (const auto& table : list_tables(schema)) {
     const auto current = current_schema.find_table(table->keyspace, table->name);
     origin.gc_grace_seconds[table->table_id] = std::min(
@@ -81,11 +83,11 @@ void record_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& ori
   }
 }
 
-void estimate_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& origin) {
+void estimate_final_horizons(BackupContext& context, const Schema& schema, SnapshotOrigin& origin) {
   if (!origin.gc_grace_seconds.empty()) return;
   for (auto& [keyspace, placement] : origin.placements) {
     for (ReplicatedRange& range : placement.ranges) {
-      range.final_horizon = subtract_margins(node, origin, 2);
+      range.final_horizon = subtract_margins(context, origin, 2);
     }
   }
   for (const auto& table : list_tables(schema)) {
@@ -93,8 +95,8 @@ void estimate_final_horizons(Node& node, const Schema& schema, SnapshotOrigin& o
   }
 }
 
-void record_former_horizons(Node& node, const Schema& schema, SnapshotOrigin& origin) {
-  const convergence::PurgeState& state = node.get_services().purge_gate->get_state();
+void record_former_horizons(BackupContext& context, const Schema& schema, SnapshotOrigin& origin) {
+  const convergence::PurgeState& state = context.get_services().purge_gate.get_state();
   for (const auto& table : list_tables(schema)) {
     const WallSeconds former_horizon = state.get_former_horizon(table->table_id);
     if (former_horizon == 0) continue;
@@ -106,9 +108,10 @@ void record_former_horizons(Node& node, const Schema& schema, SnapshotOrigin& or
   }
 }
 
-Task<Result<convergence::PurgeState>> fetch_purge_state(Node& node, const TableList& tables) {
-  CoreServices& services = node.get_services();
-  const auto metadata = services.cluster->get_metadata();
+Task<Result<convergence::PurgeState>> fetch_purge_state(BackupContext& context,
+                                                        const TableList& tables) {
+  const BackupServices& services = context.get_services();
+  const auto metadata = services.cluster.get_metadata();
   std::set<const ReplicaMap*> replica_maps;
   for (const auto& table : tables) {
     if (const auto map = metadata->find_replica_map(table->keyspace))
@@ -122,23 +125,23 @@ Task<Result<convergence::PurgeState>> fetch_purge_state(Node& node, const TableL
     co_await yield_if_needed();
   }
   replicas.erase(metadata->get_local_node_id());
-  convergence::PurgeState merged = services.purge_gate->get_state();
+  convergence::PurgeState merged = services.purge_gate.get_state();
   for (const NodeId replica : replicas) {
     CO_ASSIGN_OR_RETURN(const std::optional<convergence::PurgeState> state,
-                        co_await services.rpc->call(metadata->get_node(replica).get_endpoint(),
-                                                    convergence::PurgeStateRequest(),
-                                                    get_monotonic_time() + kStateTimeout));
+                        co_await services.rpc.call(metadata->get_node(replica).get_endpoint(),
+                                                   convergence::PurgeStateRequest(),
+                                                   get_monotonic_time() + kStateTimeout));
     if (state) merged.merge_from(*state);
   }
   co_return merged;
 }
 
-bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
+bool may_have_purged_deletions(BackupContext& context, const convergence::PurgeState& state,
                                const SnapshotOrigin& origin, const TableSchema& source,
                                const TableSchema& target) {
   const auto placement = origin.placements.find(source.keyspace);
   if (placement == origin.placements.end()) return false;
-  const Uuid& cluster_id = node.get_services().cluster->get_metadata()->get_topology().cluster_id;
+  const Uuid& cluster_id = context.get_services().cluster.get_metadata()->get_topology().cluster_id;
   const bool is_own_table = origin.cluster_id == cluster_id && source.table_id == target.table_id;
   WallSeconds grace = target.options.gc_grace_seconds;
   if (is_own_table) grace = std::min<WallSeconds>(grace, source.options.gc_grace_seconds);
@@ -152,7 +155,7 @@ bool may_have_purged_deletions(Node& node, const convergence::PurgeState& state,
   return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
     const WallSeconds time =
         std::max(first_write_time.value_or(0),
-                 range.delivered_time.value_or(subtract_margins(node, origin, 1)));
+                 range.delivered_time.value_or(subtract_margins(context, origin, 1)));
     if (counts_former_horizon && former_horizon > time) return true;
     const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
       return range_state.horizon.get_table_horizon(target.table_id, grace) > time;

@@ -1,11 +1,11 @@
 #include "server/backup/table_selection.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
-
-#include "server/setting_values.h"
 
 namespace widecore::server {
 namespace {
@@ -13,9 +13,9 @@ namespace {
 // Returns names of the form KEYSPACE.TABLE.
 Result<std::set<std::string>> parse_table_names(const std::string& text,
                                                 const std::optional<std::string>& keyspace) {
-  std::vector<std::string> names;
-  RETURN_IF_ERROR(parse_value(text, names));
+  std::vector<std::string> names = absl::StrSplit(text, ',', absl::SkipWhitespace());
   for (std::string& name : names) {
+    absl::StripAsciiWhitespace(&name);
     if (keyspace && !name.contains('.')) name = fmt::format("{}.{}", *keyspace, name);
   }
   const auto is_qualified = [](const std::string& name) { return name.contains('.'); };

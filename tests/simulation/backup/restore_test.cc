@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "server/backup/backup_context.h"
 #include "simulation/backup/backup_fixture.h"
 #include "support/field_rename.h"
 
@@ -289,7 +290,8 @@ TEST_F(RestoreTest, DefaultNamesFormOneBackupIfSomeSnapshotsStartLate) {
   int finished_count = 0;
   for (const size_t index : {0, 1}) {
     cluster_.get_machine(index).spawn_task([&, index]() -> Task<> {
-      const auto permit = co_await cluster_.get_node(index).get_snapshot_mutex().acquire();
+      const auto permit =
+          co_await cluster_.get_node(index).get_backup_context().snapshot_mutex.acquire();
       co_await sleep_for(3s);
     });
     cluster_.get_client_machine().spawn_task([&, index]() -> Task<> {

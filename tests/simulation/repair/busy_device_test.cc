@@ -86,7 +86,9 @@ TEST_F(BusyDeviceTest, SnapshotDoesNotStarve) {
     ASSERT_OK(simulation_.run_task(*machines_[1], [&] {
       const std::string name = fmt::format("snapshot{}", ++snapshot_count);
       // Admin commands run in this class.
-      return run_in_class(SchedulingClass::scan, server::create_snapshot(*nodes_[1], {name}));
+      return run_in_class(SchedulingClass::scan,
+                          server::create_snapshot(nodes_[1]->get_backup_context(),
+                                                  nodes_[1]->get_dropped_tables(), {name}));
     }));
   });
 }
