@@ -1,5 +1,7 @@
 #include "server/legacy_key_mover.h"
 
+#include "backup/partition_converter.h"
+#include "backup/table_selection.h"
 #include "cluster/cluster_service.h"
 #include "model/features.h"
 #include "model/merge.h"
@@ -7,8 +9,6 @@
 #include "replication/coordinator.h"
 #include "replication/messages/repair_mutation.h"
 #include "runtime/unix_time.h"
-#include "server/backup/partition_converter.h"
-#include "server/backup/table_selection.h"
 #include "server/node.h"
 
 namespace widecore::server {
@@ -39,9 +39,9 @@ class TableClient {
 
   // Tombstones and expired cells are copied too, because they must still hide delayed writes.
   Task<Result<>> copy_partition(Bytes source_key, Bytes target_key) {
-    CO_ASSIGN_OR_RETURN(const PartitionConverter converter,
-                        PartitionConverter::create(table_, table_, /*is_same_table=*/true,
-                                                   /*skips_missing_columns=*/false));
+    CO_ASSIGN_OR_RETURN(const backup::PartitionConverter converter,
+                        backup::PartitionConverter::create(table_, table_, /*is_same_table=*/true,
+                                                           /*skips_missing_columns=*/false));
     ByteBuffer ranges;
     while (true) {
       const ReadCommand command{.key = make_key(source_key),
@@ -90,7 +90,7 @@ class TableClient {
 };
 
 std::shared_ptr<const TableSchema> find_unfinished_table(const Schema& schema) {
-  for (const auto& table : list_tables(schema)) {
+  for (const auto& table : backup::list_tables(schema)) {
     if (get_legacy_key_stage(*table) < LegacyKeyStage::deleted) return table;
   }
   return nullptr;
@@ -139,18 +139,19 @@ Task<Result<>> LegacyKeyMover::complete_stage(std::shared_ptr<const TableSchema>
   using enum LegacyKeyStage;
   const LegacyKeyStage stage = table->legacy_key_stage;
   if (!cursor_ || cursor_->table_id != table->table_id || cursor_->stage != stage) {
-    cursor_ = Cursor{table->table_id, stage, format_table_name(*table)};
+    cursor_ = Cursor{table->table_id, stage, backup::format_table_name(*table)};
   }
   if (stage == stored) co_return co_await enter_stage(*table, copying);
   // The change that began the stage may have timed out before all replicas had it.
   CO_RETURN_IF_ERROR(co_await enter_stage(*table, stage));
   const Schema& schema = services_.cluster->get_metadata()->get_schema();
-  CO_RETURN_IF_ERROR(check_table_is_unchanged(schema, *table, "the move"));
+  CO_RETURN_IF_ERROR(backup::check_table_is_unchanged(schema, *table, "the move"));
   table = schema.find_table(table->keyspace, table->name);
   CO_RETURN_IF_ERROR(co_await process_partitions(*table));
   const size_t partition_count = cursor_.value().legacy_partition_count;
   log_info("{} {} partitions of table {} whose key has an omitted field",
-           stage == copying ? "copied" : "deleted", partition_count, format_table_name(*table));
+           stage == copying ? "copied" : "deleted", partition_count,
+           backup::format_table_name(*table));
   if (stage == copied) co_return co_await enter_stage(*table, deleted);
   co_return co_await enter_stage(*table, partition_count == 0 ? absent : copied);
 }

@@ -4,6 +4,10 @@
 
 #include <cmath>
 
+#include "backup/backup_context.h"
+#include "backup/dropped_tables.h"
+#include "backup/erasure_notice.h"
+#include "backup/restore_ledger.h"
 #include "base/assert.h"
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
@@ -26,10 +30,6 @@
 #include "server/admin/admin_command.h"
 #include "server/admin/confirm_disks_command.h"
 #include "server/admin/health.h"
-#include "server/backup/backup_context.h"
-#include "server/backup/dropped_tables.h"
-#include "server/backup/erasure_notice.h"
-#include "server/backup/restore_ledger.h"
 #include "server/certificate_reload.h"
 #include "server/cluster_id_file.h"
 #include "server/core_redistribution.h"
@@ -300,9 +300,9 @@ Task<Result<>> Node::start() {
   co_await get_services().purge->start_service();
   co_await get_services().clock->start_service();
   create_backup_context();
-  register_erasure_handler(*backup_context_);
+  backup::register_erasure_handler(*backup_context_);
   CO_RETURN_IF_ERROR(co_await join_ring());
-  restore_ledger_ = std::make_unique<RestoreLedger>(*backup_context_);
+  restore_ledger_ = std::make_unique<backup::RestoreLedger>(*backup_context_);
   legacy_key_mover_ = std::make_unique<LegacyKeyMover>(get_services());
   create_repair_scheduler();
   register_health_handler(*this);
@@ -442,14 +442,14 @@ Task<Result<>> Node::join_cluster() {
 }
 
 void Node::create_backup_context() {
-  std::vector<BackupServices> backup_services;
+  std::vector<backup::BackupServices> backup_services;
   backup_services.reserve(services_by_core_.size());
   for (const CoreServices& services : services_by_core_) {
     backup_services.push_back({*services.store, *services.rpc, *services.cluster,
                                *services.purge_gate, *services.coordinator, *services.repair});
   }
   const CoreServices& services = get_services();
-  backup_context_ = std::make_unique<BackupContext>(
+  backup_context_ = std::make_unique<backup::BackupContext>(
       configuration_.data_directory, configuration_.purge_margin_s,
       configuration_.dropped_table_retention_s, std::move(backup_services), *services.clock,
       *services.purge, *services.recovery);
@@ -457,7 +457,7 @@ void Node::create_backup_context() {
 
 Task<Result<>> Node::join_ring() {
   CoreServices& services = get_services();
-  dropped_tables_ = std::make_unique<DroppedTableService>(*backup_context_);
+  dropped_tables_ = std::make_unique<backup::DroppedTableService>(*backup_context_);
   services.topology = std::make_unique<convergence::TopologyService>(
       services.recovery->get_context(), configuration_.read_timeout_ms);
   co_await services.topology->start_service();

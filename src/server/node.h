@@ -34,16 +34,18 @@ class Coordinator;
 namespace widecore::cql {
 class QueryProcessor;
 }
+namespace widecore::backup {
+class DroppedTableService;
+class RestoreLedger;
+struct BackupContext;
+}  // namespace widecore::backup
 
 namespace widecore::server {
 
 class CqlAcceptor;
 class CqlServer;
-class DroppedTableService;
 class LegacyKeyMover;
-class RestoreLedger;
 class TableMetrics;
-struct BackupContext;
 struct CoreSecurity;
 
 // The services of one core, in the order of construction. Only that core may use them.
@@ -99,9 +101,9 @@ class Node {
   // `starting`.
   CoreServices& get_services();
   convergence::RepairScheduler& get_repair_scheduler() { return *repair_scheduler_; }
-  BackupContext& get_backup_context() { return *backup_context_; }
-  DroppedTableService& get_dropped_tables() { return *dropped_tables_; }
-  RestoreLedger& get_restore_ledger() { return *restore_ledger_; }
+  backup::BackupContext& get_backup_context() { return *backup_context_; }
+  backup::DroppedTableService& get_dropped_tables() { return *dropped_tables_; }
+  backup::RestoreLedger& get_restore_ledger() { return *restore_ledger_; }
   const LegacyKeyMover& get_legacy_key_mover() const { return *legacy_key_mover_; }
 
  private:
@@ -130,9 +132,9 @@ class Node {
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<convergence::RepairScheduler> repair_scheduler_;
   std::unique_ptr<convergence::PurgeScheduler> purge_scheduler_;
-  std::unique_ptr<BackupContext> backup_context_;
-  std::unique_ptr<DroppedTableService> dropped_tables_;
-  std::unique_ptr<RestoreLedger> restore_ledger_;
+  std::unique_ptr<backup::BackupContext> backup_context_;
+  std::unique_ptr<backup::DroppedTableService> dropped_tables_;
+  std::unique_ptr<backup::RestoreLedger> restore_ledger_;
   std::unique_ptr<LegacyKeyMover> legacy_key_mover_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;
   Event drain_completion_;

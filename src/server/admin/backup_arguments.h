@@ -1,8 +1,8 @@
 #pragma once
 
+#include "backup/progress_counter.h"
+#include "backup/table_selection.h"
 #include "server/admin/admin_command.h"
-#include "server/backup/progress_counter.h"
-#include "server/backup/table_selection.h"
 
 // What the snapshot and restore commands share.
 namespace widecore::server {
@@ -22,11 +22,11 @@ inline std::optional<std::string> find_argument(const AdminCall& call, const std
   return argument == call.arguments.end() ? std::nullopt : std::optional(argument->second);
 }
 
-inline TableSelection get_table_selection(const AdminCall& call) {
+inline backup::TableSelection get_table_selection(const AdminCall& call) {
   return {find_argument(call, "keyspace"), find_argument(call, "table")};
 }
 
-inline ProgressListener make_progress_listener(const AdminCall& call) {
+inline backup::ProgressListener make_progress_listener(const AdminCall& call) {
   return [&call](uint64_t byte_count) { call.report_progress(format_byte_count(byte_count)); };
 }
 

@@ -1,21 +1,22 @@
+#include "backup/dropped_tables.h"
+#include "backup/snapshot.h"
+#include "backup/snapshot_format.h"
 #include "runtime/clock.h"
 #include "runtime/unix_time.h"
 #include "server/admin/backup_arguments.h"
-#include "server/backup/dropped_tables.h"
-#include "server/backup/snapshot.h"
-#include "server/backup/snapshot_format.h"
 #include "server/node.h"
 
 namespace widecore::server {
 namespace {
 
 Task<Result<Json>> execute_snapshot(AdminCall& call) {
-  SnapshotRequest request{find_argument(call, "name"), get_table_selection(call),
-                          find_argument(call, "base"), make_progress_listener(call),
-                          call.arguments.contains("allow_stale_schema")};
-  CO_ASSIGN_OR_RETURN(const SnapshotSummary summary,
-                      co_await create_snapshot(call.node.get_backup_context(),
-                                               call.node.get_dropped_tables(), std::move(request)));
+  backup::SnapshotRequest request{find_argument(call, "name"), get_table_selection(call),
+                                  find_argument(call, "base"), make_progress_listener(call),
+                                  call.arguments.contains("allow_stale_schema")};
+  CO_ASSIGN_OR_RETURN(
+      const backup::SnapshotSummary summary,
+      co_await backup::create_snapshot(call.node.get_backup_context(),
+                                       call.node.get_dropped_tables(), std::move(request)));
   co_return Json{{"directory", summary.directory}, {"byte_count", summary.byte_count}};
 }
 
@@ -25,17 +26,17 @@ std::string format_summary(const Json& result) {
 }
 
 // The restore of an incremental snapshot also reads its index.
-Task<Result<>> check_required_files(const Snapshot& snapshot) {
-  const SnapshotManifest& manifest = snapshot.manifest;
+Task<Result<>> check_required_files(const backup::Snapshot& snapshot) {
+  const backup::SnapshotManifest& manifest = snapshot.manifest;
   for (size_t index = 0; manifest.base_id && index < manifest.index_file_sizes.size(); ++index) {
-    CO_RETURN_IF_ERROR(co_await SnapshotIndexCursor::open(snapshot, index));
+    CO_RETURN_IF_ERROR(co_await backup::SnapshotIndexCursor::open(snapshot, index));
   }
-  co_return co_await check_data_files(snapshot);
+  co_return co_await backup::check_data_files(snapshot);
 }
 
 Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
   const std::string& data_directory = call.node.get_configuration().data_directory;
-  const std::string root = get_snapshots_directory(data_directory);
+  const std::string root = backup::get_snapshots_directory(data_directory);
   CO_RETURN_IF_ERROR(co_await create_directories(root));
   CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries, co_await list_directory(root));
   Json snapshots = Json::object();
@@ -45,7 +46,7 @@ Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
     if (!files) continue;
     uint64_t byte_count = 0;
     for (const DirectoryEntry& file : *files) byte_count += file.size_bytes;
-    const Result<Snapshot> snapshot = co_await load_snapshot_directory(directory);
+    const Result<backup::Snapshot> snapshot = co_await backup::load_snapshot_directory(directory);
     const bool is_complete = snapshot && co_await check_required_files(*snapshot);
     snapshots[entry.name] = {{"state", is_complete ? "complete" : "incomplete"},
                              {"byte_count", byte_count}};
@@ -56,8 +57,8 @@ Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
       snapshots[entry.name]["base"] = snapshot->manifest.base_name;
     }
   }
-  const DroppedTableService& dropped_tables = call.node.get_dropped_tables();
-  for (const DroppedTable& table : dropped_tables.get_tables()) {
+  const backup::DroppedTableService& dropped_tables = call.node.get_dropped_tables();
+  for (const backup::DroppedTable& table : dropped_tables.get_tables()) {
     if (!table.schema && !snapshots.contains(table.snapshot_name)) continue;
     Json& snapshot = snapshots[table.snapshot_name];
     if (table.schema) snapshot["state"] = "pending";

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "backup/dropped_tables.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_service.h"
@@ -13,7 +14,6 @@
 #include "runtime/cross_core.h"
 #include "runtime/file.h"
 #include "runtime/unix_time.h"
-#include "server/backup/dropped_tables.h"
 #include "server/legacy_key_mover.h"
 #include "server/node.h"
 #include "storage/store.h"

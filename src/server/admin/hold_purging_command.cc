@@ -1,18 +1,19 @@
+#include "backup/snapshot_horizons.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
 #include "model/table_options.h"
 #include "runtime/unix_time.h"
 #include "server/admin/backup_arguments.h"
-#include "server/backup/snapshot_horizons.h"
 #include "server/node.h"
 
 namespace widecore::server {
 namespace {
 
 // The former horizon of a table bounds what it purged before its last hold.
-Task<Result<>> check_former_horizons(Node& node, const TableList& tables, int64_t since_seconds) {
+Task<Result<>> check_former_horizons(Node& node, const backup::TableList& tables,
+                                     int64_t since_seconds) {
   CO_ASSIGN_OR_RETURN(const convergence::PurgeState state,
-                      co_await fetch_purge_state(node.get_backup_context(), tables));
+                      co_await backup::fetch_purge_state(node.get_backup_context(), tables));
   // The coordinator of a deletion may have had a clock that was slow by the margin.
   const int64_t min_deletion_time = since_seconds - node.get_configuration().purge_margin_s.count();
   for (const auto& table : tables) {
@@ -30,7 +31,7 @@ Task<Result<>> check_former_horizons(Node& node, const TableList& tables, int64_
     co_return make_error(ErrorCode::conflict,
                          "table {} may have purged deletions up to the Unix time {}, which is "
                          "after since={} less purge_margin_s (gc_grace_seconds={})",
-                         format_table_name(*table), horizon, since_seconds,
+                         backup::format_table_name(*table), horizon, since_seconds,
                          table->options.gc_grace_seconds);
   }
   co_return {};
@@ -49,15 +50,15 @@ Task<Result<Json>> execute_hold_purging(AdminCall& call) {
   // A TRUNCATE that this node has missed has given the table another id.
   CO_RETURN_IF_ERROR(co_await services.cluster->catch_up_with_log());
   CO_ASSIGN_OR_RETURN(const Schema schema,
-                      select_tables(services.cluster->get_metadata()->get_schema(),
-                                    get_table_selection(call), "the cluster"));
-  const TableList tables = list_tables(schema);
+                      backup::select_tables(services.cluster->get_metadata()->get_schema(),
+                                            get_table_selection(call), "the cluster"));
+  const backup::TableList tables = backup::list_tables(schema);
   if (tables.empty()) co_return make_error(ErrorCode::invalid_argument, "'table' names no table");
   std::vector<TableId> table_ids;
   Json names = Json::array();
   for (const auto& table : tables) {
     table_ids.push_back(table->table_id);
-    names.push_back(format_table_name(*table));
+    names.push_back(backup::format_table_name(*table));
   }
   // The new hold replaces the time of the previous one, and records the horizons up to now.
   if (since_seconds) {

@@ -1,11 +1,11 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "backup/dropped_tables.h"
+#include "backup/restore.h"
+#include "backup/restore_coverage.h"
 #include "cluster/cluster_service.h"
 #include "server/admin/backup_arguments.h"
-#include "server/backup/dropped_tables.h"
-#include "server/backup/restore.h"
-#include "server/backup/restore_coverage.h"
 #include "server/node.h"
 
 namespace widecore::server {
@@ -21,19 +21,20 @@ Json describe_ranges(const std::vector<storage::TokenSpan>& ranges) {
 }
 
 // Describes those of `tables` into which a restore has begun on any node.
-Task<Result<Json>> describe_coverage(Node& node, const TableList& tables) {
-  CO_ASSIGN_OR_RETURN(const ClusterReceipts collected,
+Task<Result<Json>> describe_coverage(Node& node, const backup::TableList& tables) {
+  CO_ASSIGN_OR_RETURN(const backup::ClusterReceipts collected,
                       co_await node.get_restore_ledger().collect_receipts());
   Json entries = Json::array();
   bool is_complete = true;
   for (const auto& table : tables) {
-    for (RestoreCoverage& coverage : co_await compute_coverage(collected.receipts, *table)) {
+    for (backup::RestoreCoverage& coverage :
+         co_await backup::compute_coverage(collected.receipts, *table)) {
       // Such a node may have restored an outdated snapshot.
       if (!collected.unanswered_nodes.empty()) {
-        coverage.state = std::min(coverage.state, RestoreCoverage::State::incomplete);
+        coverage.state = std::min(coverage.state, backup::RestoreCoverage::State::incomplete);
       }
-      is_complete &= coverage.state == RestoreCoverage::State::complete;
-      entries.push_back({{"table", format_table_name(*table)},
+      is_complete &= coverage.state == backup::RestoreCoverage::State::complete;
+      entries.push_back({{"table", backup::format_table_name(*table)},
                          {"state", kStateNames.at(std::to_underlying(coverage.state))},
                          {"backup_name", coverage.backup_name},
                          {"backup_time", coverage.backup_microseconds / 1'000'000},
@@ -145,17 +146,17 @@ Task<Result<Json>> execute_restore(AdminCall& call) {
                          "snapshot {} is pending; the admin command status names what it waits for",
                          call.arguments.at("name"));
   }
-  RestoreRequest request{call.arguments.at("name"),
-                         get_table_selection(call),
-                         find_argument(call, "into"),
-                         call.arguments.contains("skip_missing_columns"),
-                         make_progress_listener(call),
-                         call.arguments.contains("include_damaged_spans"),
-                         call.arguments.contains("allow_purged_deletions")};
+  backup::RestoreRequest request{call.arguments.at("name"),
+                                 get_table_selection(call),
+                                 find_argument(call, "into"),
+                                 call.arguments.contains("skip_missing_columns"),
+                                 make_progress_listener(call),
+                                 call.arguments.contains("include_damaged_spans"),
+                                 call.arguments.contains("allow_purged_deletions")};
   CO_ASSIGN_OR_RETURN(
-      const RestoreSummary summary,
-      co_await restore_snapshot(call.node.get_backup_context(), call.node.get_restore_ledger(),
-                                std::move(request)));
+      const backup::RestoreSummary summary,
+      co_await backup::restore_snapshot(call.node.get_backup_context(),
+                                        call.node.get_restore_ledger(), std::move(request)));
   CO_ASSIGN_OR_RETURN(Json result, co_await describe_coverage(call.node, summary.targets));
   if (!summary.skipped_tables.empty()) result["is_complete"] = false;
   result.update({{"directory", summary.directory},
@@ -186,17 +187,18 @@ std::string format_restore(const Json& result) {
 }
 
 Task<Result<Json>> execute_check_restore(AdminCall& call) {
-  const TableSelection selection = get_table_selection(call);
-  CO_ASSIGN_OR_RETURN(const Schema schema,
-                      select_tables(call.node.get_services().cluster->get_metadata()->get_schema(),
-                                    selection, "the cluster"));
-  const TableList tables = list_tables(schema);
+  const backup::TableSelection selection = get_table_selection(call);
+  CO_ASSIGN_OR_RETURN(
+      const Schema schema,
+      backup::select_tables(call.node.get_services().cluster->get_metadata()->get_schema(),
+                            selection, "the cluster"));
+  const backup::TableList tables = backup::list_tables(schema);
   CO_ASSIGN_OR_RETURN(Json result, co_await describe_coverage(call.node, tables));
   const Json& entries = result.at("tables");
   std::string report = format_coverage(result);
   bool is_complete = result.at("is_complete") == true && !entries.empty();
   for (const auto& table : tables) {
-    const std::string name = format_table_name(*table);
+    const std::string name = backup::format_table_name(*table);
     const auto is_its_entry = [&](const Json& entry) { return entry.at("table") == name; };
     if (std::any_of(entries.begin(), entries.end(), is_its_entry)) continue;
     report += fmt::format("{}: no restore since its creation or its last TRUNCATE\n", name);

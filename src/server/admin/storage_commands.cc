@@ -1,10 +1,10 @@
+#include "backup/erasure_notice.h"
+#include "backup/snapshot.h"
 #include "convergence/topology/topology_service.h"
 #include "cql/execution/batch_log.h"
 #include "cql/query_processor.h"
 #include "runtime/cross_core.h"
 #include "server/admin/admin_command.h"
-#include "server/backup/erasure_notice.h"
-#include "server/backup/snapshot.h"
 #include "server/node.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/store.h"
@@ -68,10 +68,10 @@ Task<Result<>> complete_logged_batches(Node& node) {
 Task<Result<Json>> execute_erase(AdminCall& call) {
   CO_RETURN_IF_ERROR(co_await call.node.get_services().topology->discard_foreign_data());
   CO_RETURN_IF_ERROR(co_await complete_logged_batches(call.node));
-  CO_RETURN_IF_ERROR(co_await announce_erasure(call.node.get_backup_context()));
+  CO_RETURN_IF_ERROR(co_await backup::announce_erasure(call.node.get_backup_context()));
   CO_ASSIGN_OR_RETURN(Json result, co_await run_on_all_stores(call, &Store::erase_deleted_data));
-  CO_RETURN_IF_ERROR(co_await merge_linked_snapshots(call.node.get_backup_context(),
-                                                     call.node.get_dropped_tables()));
+  CO_RETURN_IF_ERROR(co_await backup::merge_linked_snapshots(call.node.get_backup_context(),
+                                                             call.node.get_dropped_tables()));
   co_return result;
 }
 

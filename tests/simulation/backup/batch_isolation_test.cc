@@ -1,5 +1,5 @@
+#include "backup/snapshot_format.h"
 #include "model/partition_writer.h"
-#include "server/backup/snapshot_format.h"
 #include "simulation/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -163,13 +163,16 @@ TEST_F(BatchIsolationTest, SnapshotUnderBatchesHoldsOnlyWholeBatches) {
 // Copies the snapshot "backup" to "earlier". Its last part gets a partition tombstone, as if an
 // earlier release had read that part after a deletion with the timestamp kLargeRowCount.
 Task<Result<>> copy_snapshot_with_late_tombstone() {
-  CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await load_snapshot("/data", "backup"));
-  Snapshot copy{"/data/snapshots/earlier", snapshot.manifest};
+  CO_ASSIGN_OR_RETURN(const backup::Snapshot snapshot,
+                      co_await backup::load_snapshot("/data", "backup"));
+  backup::Snapshot copy{"/data/snapshots/earlier", snapshot.manifest};
   CO_RETURN_IF_ERROR(co_await create_directories(copy.directory));
-  CO_ASSIGN_OR_RETURN(auto input, co_await SnapshotFile<SnapshotRecord>::open(snapshot, 0));
-  CO_ASSIGN_OR_RETURN(auto output, co_await SnapshotFile<SnapshotRecord>::create(copy, 0));
+  CO_ASSIGN_OR_RETURN(auto input,
+                      co_await backup::SnapshotFile<backup::SnapshotRecord>::open(snapshot, 0));
+  CO_ASSIGN_OR_RETURN(auto output,
+                      co_await backup::SnapshotFile<backup::SnapshotRecord>::create(copy, 0));
   while (!input.is_at_end()) {
-    CO_ASSIGN_OR_RETURN(SnapshotRecord record, co_await input.read_next_record());
+    CO_ASSIGN_OR_RETURN(backup::SnapshotRecord record, co_await input.read_next_record());
     if (input.is_at_end()) {
       ByteBuffer part;
       append_header(part, {.tombstone = {.timestamp = kLargeRowCount, .deletion_time = 1}});
@@ -179,7 +182,7 @@ Task<Result<>> copy_snapshot_with_late_tombstone() {
     CO_RETURN_IF_ERROR(co_await output.append_record(std::move(record)));
   }
   copy.manifest.data_file_sizes = {output.get_offset()};
-  co_return co_await write_snapshot_manifest(copy);
+  co_return co_await backup::write_snapshot_manifest(copy);
 }
 
 TEST_F(BatchIsolationTest, PartitionTombstoneInALaterPartIsRestored) {

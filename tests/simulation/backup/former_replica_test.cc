@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "server/backup/snapshot_origin.h"
+#include "backup/snapshot_origin.h"
 #include "simulation/backup/backup_fixture.h"
 #include "storage/store.h"
 
@@ -96,7 +96,7 @@ TEST_F(FormerReplicaTest, DamagedSnapshotRevivesNoRow) {
 }
 
 TEST(FormerReplicaOriginTest, RowsOfANodeWithoutRangesAreDamagedIfTheyHaveOtherReplicas) {
-  SnapshotOrigin origin{.is_intact = false};
+  backup::SnapshotOrigin origin{.is_intact = false};
   origin.placements["ks"].replica_nodes = {1, 2, 3};
   EXPECT_TRUE(origin.is_damaged_token("ks", 0, 3));
   EXPECT_FALSE(origin.is_damaged_token("ks", 0, 1));

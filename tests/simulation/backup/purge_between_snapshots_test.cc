@@ -1,9 +1,9 @@
 #include <gtest/gtest-spi.h>
 
+#include "backup/snapshot_format.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_service.h"
 #include "runtime/unix_time.h"
-#include "server/backup/snapshot_format.h"
 #include "simulation/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -18,30 +18,33 @@ constexpr std::string_view kOutdatedMessage = "may lack deletions";
 
 // Gives the snapshot "backup" the content of format version 4.
 Task<Result<>> remove_snapshot_horizons() {
-  CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot("/data", "backup"));
+  CO_ASSIGN_OR_RETURN(backup::Snapshot snapshot, co_await backup::load_snapshot("/data", "backup"));
   snapshot.manifest.origin->gc_grace_seconds.clear();
-  for (ReplicatedRange& range : snapshot.manifest.origin->placements.at("ks").ranges) {
+  for (backup::ReplicatedRange& range : snapshot.manifest.origin->placements.at("ks").ranges) {
     range = {range.span, range.replicas};
   }
-  co_return co_await write_snapshot_manifest(snapshot);
+  co_return co_await backup::write_snapshot_manifest(snapshot);
 }
 
 // Copies the snapshot "backup" to "legacy", with the content of format version 1.
 Task<Result<>> copy_snapshot_without_origin(uint32_t replication_factor) {
-  CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await load_snapshot("/data", "backup"));
-  Snapshot copy{"/data/snapshots/legacy",
-                {snapshot.manifest.schema, snapshot.manifest.data_file_sizes}};
+  CO_ASSIGN_OR_RETURN(const backup::Snapshot snapshot,
+                      co_await backup::load_snapshot("/data", "backup"));
+  backup::Snapshot copy{"/data/snapshots/legacy",
+                        {snapshot.manifest.schema, snapshot.manifest.data_file_sizes}};
   auto keyspace = std::make_shared<KeyspaceSchema>(*copy.manifest.schema.keyspaces.at("ks"));
   keyspace->replication.replication_factor = replication_factor;
   copy.manifest.schema.keyspaces["ks"] = std::move(keyspace);
   CO_RETURN_IF_ERROR(co_await create_directories(copy.directory));
-  CO_ASSIGN_OR_RETURN(auto input, co_await SnapshotFile<SnapshotRecord>::open(snapshot, 0));
-  CO_ASSIGN_OR_RETURN(auto output, co_await SnapshotFile<SnapshotRecord>::create(copy, 0));
+  CO_ASSIGN_OR_RETURN(auto input,
+                      co_await backup::SnapshotFile<backup::SnapshotRecord>::open(snapshot, 0));
+  CO_ASSIGN_OR_RETURN(auto output,
+                      co_await backup::SnapshotFile<backup::SnapshotRecord>::create(copy, 0));
   while (!input.is_at_end()) {
-    CO_ASSIGN_OR_RETURN(SnapshotRecord record, co_await input.read_next_record());
+    CO_ASSIGN_OR_RETURN(backup::SnapshotRecord record, co_await input.read_next_record());
     CO_RETURN_IF_ERROR(co_await output.append_record(std::move(record)));
   }
-  co_return co_await write_snapshot_manifest(copy);
+  co_return co_await backup::write_snapshot_manifest(copy);
 }
 
 class PurgeBetweenSnapshotsTest : public BackupFixture {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "backup/partition_converter.h"
 #include "convergence/purge/purge_state.h"
 #include "model/partition_writer.h"
-#include "server/backup/partition_converter.h"
 
 namespace widecore::server {
 namespace {
@@ -26,8 +26,8 @@ TEST(PurgeHoldTest, HoldOfOneTableEndsAfterItsGracePeriodAndADay) {
 
 TEST(PurgeHoldTest, WithoutAHoldOnlyPastExpiryTimesAreRaised) {
   const TableSchema table{.columns = {{.name = "s", .kind = ColumnKind::static_column}}};
-  const PartitionConverter converter =
-      PartitionConverter::create(table, table, true, false).value();
+  const backup::PartitionConverter converter =
+      backup::PartitionConverter::create(table, table, true, false).value();
   const auto encode_cell = [](Liveness liveness, Bytes value) {
     Cell cell{.liveness = liveness, .value = value};
     ByteBuffer partition;

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "server/backup/backup_context.h"
+#include "backup/backup_context.h"
 #include "simulation/backup/backup_fixture.h"
 #include "support/field_rename.h"
 

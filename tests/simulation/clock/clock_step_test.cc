@@ -1,9 +1,9 @@
 // Steps of the wall clock, and pauses, on whole nodes.
+#include "backup/dropped_tables.h"
 #include "client/session.h"
 #include "cluster/clock/clock_gate.h"
 #include "cql/query_processor.h"
 #include "runtime/unix_time.h"
-#include "server/backup/dropped_tables.h"
 #include "simulation/fixtures/purge_fixture.h"
 
 namespace widecore::replication {

@@ -1,13 +1,13 @@
 // Clocks that are wrong by more than the purge margin, also across restarts.
 #include <gtest/gtest-spi.h>
 
+#include "backup/dropped_tables.h"
 #include "cluster/clock/clock_gate.h"
 #include "convergence/recovery/recovery_service.h"
 #include "cql/query_processor.h"
 #include "runtime/unix_time.h"
 #include "server/admin/admin_command.h"
 #include "server/admin/health.h"
-#include "server/backup/dropped_tables.h"
 #include "server/data_directory.h"
 #include "simulation/fixtures/purge_fixture.h"
 

@@ -1,5 +1,5 @@
+#include "backup/snapshot.h"
 #include "convergence/recovery/recovery_service.h"
-#include "server/backup/snapshot.h"
 #include "simulation/fixtures/repair_fixture.h"
 #include "support/foreground_reads.h"
 
@@ -87,7 +87,7 @@ TEST_F(BusyDeviceTest, SnapshotDoesNotStarve) {
       const std::string name = fmt::format("snapshot{}", ++snapshot_count);
       // Admin commands run in this class.
       return run_in_class(SchedulingClass::scan,
-                          server::create_snapshot(nodes_[1]->get_backup_context(),
+                          backup::create_snapshot(nodes_[1]->get_backup_context(),
                                                   nodes_[1]->get_dropped_tables(), {name}));
     }));
   });

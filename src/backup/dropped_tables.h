@@ -1,0 +1,99 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_metadata.h"
+#include "convergence/recovery/recovery_state.h"
+#include "model/cell.h"
+#include "model/schema.h"
+#include "runtime/synchronization.h"
+
+namespace widecore::backup {
+
+struct BackupContext;
+
+// The data that a DROP or a TRUNCATE removed.
+struct DroppedTable {
+  TableId table_id = 0;
+  std::string snapshot_name;
+  WallSeconds drop_time = 0;  // When this node learned of it.
+  // Has only this table. Present while the snapshot is pending; the stores keep the data meanwhile.
+  std::shared_ptr<const Schema> schema;
+  // The result of find_intact_placement_epoch() at the drop. A later loss of data resets it.
+  std::optional<uint64_t> intact_placement_epoch;
+  std::vector<storage::TokenSpan> lost_spans;  // For SnapshotOrigin::lost_spans.
+  WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema, intact_placement_epoch, lost_spans)
+};
+
+// Returns the epoch of the node's ranges, unless it lacks data of them or they are moving. Neither
+// recovery nor a topology change copies a dropped table. The verification of the live tables does
+// not count, because a pending snapshot consults its own witnesses. Core 0 only.
+std::optional<uint64_t> find_intact_placement_epoch(BackupContext& context);
+
+// Tells the stores which tables to discard. It first writes each to a snapshot, which it deletes
+// after dropped_table_retention_s. A crash at any point loses no snapshot.
+// Ownership: core 0, until the process ends.
+class DroppedTableService {
+ public:
+  // Call before recovery starts, which forgets the losses of dropped tables.
+  explicit DroppedTableService(BackupContext& context);
+
+  // The node must have its metadata. Errors: unsupported_version, io_error.
+  Task<Result<>> start_service();
+
+  const std::vector<DroppedTable>& get_tables() const { return state_.tables; }
+  size_t count_pending_snapshots() const;
+  // A node that a pending snapshot waits for, because only it may know of a rollback of this disk.
+  std::optional<NodeId> find_awaited_witness() const;
+  // Whether the snapshot `name` may still have to record a rollback of this disk.
+  bool is_snapshot_unverified(std::string_view name) const;
+  // The losses of data that recovery has recorded since the service started.
+  uint64_t get_loss_count() const { return loss_count_; }
+  WallSeconds get_expiry_time(const DroppedTable& table) const;
+  // Deletes any snapshot. For a dropped table whose snapshot is not written yet, it discards the
+  // data. Errors: conflict: it is the base of another. invalid_argument, not_found, io_error.
+  Task<Result<>> delete_snapshot(std::string name);
+
+ private:
+  struct State {
+    // The last schema that was examined, from which the drops during a downtime follow.
+    Schema schema;
+    std::vector<DroppedTable> tables;
+    uint64_t placement_epoch = 0;  // When `schema` was last known to be current.
+    WIDECORE_FIELDS(schema, tables, placement_epoch)
+  };
+
+  void apply_metadata(const cluster::ClusterMetadata& metadata);
+  void record_data_loss(const convergence::Loss& loss);
+  Task<Result<>> check_is_no_base(std::string name);
+  // Saves the state and passes it to the stores, after each change.
+  Task<> run_publication_loop();
+  Task<> run_snapshot_loop();
+  // Returns true once a rollback of this disk from before the drop of `table` would be known.
+  Task<bool> consult_witnesses(const DroppedTable& table);
+  // Writes a snapshot that stays pending, so that neither its expiry nor a change of the ring
+  // depends on the awaited witness.
+  Task<Result<>> write_unverified_snapshot(const DroppedTable& table);
+  // Unless `is_verified` is set, the snapshot stays pending.
+  Task<Result<>> write_pending_snapshot(TableId table_id, bool is_verified);
+  Task<Result<>> delete_expired_snapshot(const DroppedTable& table);
+  std::string get_state_path() const;
+
+  BackupContext& context_;
+  State state_;
+  uint64_t loss_count_ = 0;
+  // The pending tables that were dropped after this process had its disk verified.
+  std::set<TableId> verified_table_ids_;
+  std::map<TableId, NodeId> awaited_witnesses_;
+  // The earliest next attempt of write_unverified_snapshot(). The maximum after a success.
+  std::map<TableId, MonotonicTime> next_write_times_;
+  // Present until `state_` is loaded.
+  std::optional<std::vector<convergence::Loss>> startup_losses_;
+  Event has_unpublished_change_;
+  Event has_new_tables_;
+};
+
+}  // namespace widecore::backup

@@ -1,0 +1,415 @@
+#include "backup/restore.h"
+
+#include "backup/backup_context.h"
+#include "backup/partition_converter.h"
+#include "backup/partition_restorer.h"
+#include "backup/replica_retries.h"
+#include "backup/restore_ledger.h"
+#include "backup/restored_floors.h"
+#include "backup/snapshot_format.h"
+#include "backup/snapshot_horizons.h"
+#include "backup/snapshot_reader.h"
+#include "cluster/cluster_service.h"
+#include "convergence/purge/purge_service.h"
+#include "model/features.h"
+#include "model/legacy_keys.h"
+#include "runtime/scheduling/backlog.h"
+#include "runtime/unix_time.h"
+#include "storage/table_archive.h"
+
+namespace widecore::backup {
+namespace {
+
+constexpr size_t kProgressStepBytes = 128_KiB;
+
+struct RestoreTarget {
+  std::shared_ptr<const TableSchema> table;
+  std::shared_ptr<const TableSchema> source;
+  PartitionConverter converter;
+  const SnapshotOrigin* origin = nullptr;  // Null for format version 1.
+  bool includes_damaged_spans = false;
+  uint32_t source_replication_factor = 0;
+};
+using RestoreTargets = std::map<TableId, RestoreTarget>;  // By the snapshot's table id.
+
+// What one core has omitted.
+struct RestoreOmissions {
+  bool has_corrupt_blocks = false;
+  bool has_damaged_spans = false;
+};
+
+// For a snapshot without an origin, a table that still exists is the evidence.
+bool is_from_this_cluster(const SnapshotManifest& manifest,
+                          const cluster::ClusterMetadata& metadata) {
+  if (manifest.origin) return manifest.origin->cluster_id == metadata.get_topology().cluster_id;
+  return std::ranges::any_of(list_tables(manifest.schema), [&](const auto& source) {
+    const auto table = metadata.get_schema().find_table(source->keyspace, source->name);
+    return table != nullptr && table->uuid == source->uuid;
+  });
+}
+
+Result<std::shared_ptr<const TableSchema>> find_explicit_target(const Schema& schema,
+                                                                const TableList& sources,
+                                                                const std::string& name) {
+  if (sources.size() != 1 || name.contains(',')) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--into needs one target and one of the snapshot's tables, but {} are "
+                      "selected; use --table",
+                      sources.size());
+  }
+  const std::string qualified_name =
+      name.contains('.') ? name : fmt::format("{}.{}", sources[0]->keyspace, name);
+  ASSIGN_OR_RETURN(const Schema selected,
+                   select_tables(schema, {.tables = qualified_name}, "the cluster"));
+  return list_tables(selected).at(0);
+}
+
+Result<RestoreTargets> match_tables(const SnapshotManifest& manifest,
+                                    const cluster::ClusterMetadata& metadata,
+                                    const RestoreRequest& request, RestoreSummary& summary) {
+  const Schema& schema = metadata.get_schema();
+  ASSIGN_OR_RETURN(const Schema selected_schema,
+                   select_tables(manifest.schema, request.selection, "the snapshot"));
+  const TableList sources = list_tables(selected_schema);
+  const bool is_same_cluster = is_from_this_cluster(manifest, metadata);
+  RestoreTargets targets;
+  for (const auto& source : sources) {
+    auto target = schema.find_table(source->keyspace, source->name);
+    if (request.target_table) {
+      ASSIGN_OR_RETURN(target, find_explicit_target(schema, sources, *request.target_table));
+    }
+    if (target == nullptr) {
+      summary.skipped_tables.push_back(format_table_name(*source));
+      continue;
+    }
+    // Clusters that applied the same statements have equal table UUIDs.
+    const bool is_same_table = is_same_cluster && source->uuid == target->uuid;
+    ASSIGN_OR_RETURN(
+        PartitionConverter converter,
+        PartitionConverter::create(*source, *target, is_same_table, request.skips_missing_columns));
+    for (const std::string& column : converter.get_skipped_columns()) {
+      summary.skipped_columns.push_back(fmt::format("{}.{}", format_table_name(*target), column));
+    }
+    summary.targets.push_back(target);
+    targets[source->table_id] = {
+        target,
+        source,
+        std::move(converter),
+        manifest.origin ? &*manifest.origin : nullptr,
+        request.includes_damaged_spans,
+        manifest.schema.keyspaces.at(source->keyspace)->replication.get_total_factor()};
+  }
+  if (!summary.skipped_tables.empty() &&
+      (targets.empty() || request.selection.tables || !is_same_cluster)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "table {} does not exist; first run the snapshot's schema.cql, or select "
+                      "other tables with --table",
+                      summary.skipped_tables[0]);
+  }
+  return targets;
+}
+
+Result<> check_target_is_unchanged(const BackupServices& services, const TableSchema& target) {
+  return check_table_is_unchanged(services.cluster.get_metadata()->get_schema(), target,
+                                  "the restore");
+}
+
+// Returns `snapshot`, followed by its base, the base of that, and so on.
+Task<Result<std::vector<Snapshot>>> load_chain(const std::string& data_directory,
+                                               Snapshot snapshot) {
+  std::vector<Snapshot> chain = {std::move(snapshot)};
+  if (!chain[0].manifest.base_id) co_return chain;
+  // The directories may have been renamed.
+  CO_ASSIGN_OR_RETURN(std::vector<Snapshot> candidates,
+                      co_await load_all_snapshots(data_directory));
+  // A node may keep only the manifest and the index of a base, beside a complete copy of it.
+  for (size_t index = 0, complete_count = 0; index < candidates.size(); ++index) {
+    if (co_await check_data_files(candidates[index])) {
+      std::swap(candidates[complete_count++], candidates[index]);
+    }
+  }
+  while (const std::optional<uint64_t> base_id = chain.back().manifest.base_id) {
+    const auto base = std::ranges::find_if(candidates, [&](const Snapshot& candidate) {
+      return candidate.manifest.origin &&
+             candidate.manifest.origin->compute_snapshot_id() == base_id;
+    });
+    if (base == candidates.end()) {
+      co_return make_error(ErrorCode::not_found,
+                           "{} is incremental, and its base is missing or has no valid manifest; "
+                           "copy the same node's snapshot '{}' into {}, under any name",
+                           chain.back().directory, chain.back().manifest.base_name,
+                           get_snapshots_directory(data_directory));
+    }
+    chain.push_back(std::move(*base));
+    candidates.erase(base);
+  }
+  co_return chain;
+}
+
+// An expired cell must not be purged before the versions that it hides arrive from another node's
+// snapshot. Returns the result of PurgeService::suspend_purging().
+Task<Result<WallSeconds>> hold_purging(BackupContext& context, const TableList& tables) {
+  std::vector<TableId> table_ids;
+  for (const auto& table : tables) table_ids.push_back(table->table_id);
+  co_return co_await call_replicas_with_retries(
+      [&] { return context.purge.suspend_purging(table_ids); });
+}
+
+// Call it after hold_purging(): if the cluster has no floors yet, its upgrade estimates them from
+// the holds.
+Task<Result<>> raise_timestamp_floors(BackupContext& context, const SnapshotManifest& manifest,
+                                      const RestoreTargets& targets, Duration purge_margin) {
+  const auto metadata = context.get_services().cluster.get_metadata();
+  if (!is_feature_enabled(metadata->get_schema(), Feature::timestamp_floors)) co_return Result<>();
+  const WallSeconds max_time = context.purge.get_clock().get_median_seconds() - purge_margin / 1s;
+  const bool is_same_cluster = manifest.origin && is_from_this_cluster(manifest, *metadata);
+  FloorChange change;
+  for (const auto& [source_id, target] : targets) {
+    // The floors of the snapshot's own table cover all that it has purged.
+    if (is_same_cluster && source_id == target.table->table_id) continue;
+    add_restored_floors(manifest, *target.source, metadata->get_schema(), target.table->table_id,
+                        max_time, change);
+    co_await yield_if_needed();
+  }
+  if (change.raised_floors.empty() && change.estimated_floors.empty()) co_return Result<>();
+  co_return co_await call_replicas_with_retries(
+      [&] { return context.get_services().cluster.change_schema(change); });
+}
+
+// A snapshot of format version 1 may have any range, and may lack a deletion of any age.
+SnapshotOrigin estimate_origin(BackupContext& context, const convergence::PurgeState& state,
+                               const RestoreTarget& target) {
+  SnapshotOrigin origin;
+  origin.placements[target.source->keyspace].ranges.push_back({.delivered_time = 0});
+  // A table without writes may be that of a new cluster that applied the same statements.
+  if (target.source->uuid == target.table->uuid &&
+      state.find_first_write_time(target.table->table_id)) {
+    origin.cluster_id = context.get_services().cluster.get_metadata()->get_topology().cluster_id;
+  }
+  return origin;
+}
+
+Task<Result<>> check_no_deletion_is_purged(BackupContext& context, const RestoreTargets& targets,
+                                           const TableList& tables) {
+  CO_ASSIGN_OR_RETURN(const convergence::PurgeState state, co_await call_replicas_with_retries([&] {
+                        return fetch_purge_state(context, tables);
+                      }));
+  for (const auto& [source_id, target] : targets) {
+    co_await yield_if_needed();
+    const SnapshotOrigin estimate = estimate_origin(context, state, target);
+    const SnapshotOrigin& origin = target.origin ? *target.origin : estimate;
+    if (!may_have_purged_deletions(context, state, origin, *target.source, *target.table)) continue;
+    co_return make_error(
+        ErrorCode::conflict,
+        "nothing was restored: table {} may have purged deletions that followed the snapshot "
+        "(gc_grace_seconds={}), so deleted data would return; TRUNCATE it first, restore --into a "
+        "new table, or accept that with --allow-purged-deletions",
+        format_table_name(*target.table), target.table->options.gc_grace_seconds);
+  }
+  co_return Result<>();
+}
+
+// Releases 0.1.0 and 0.2.0 omitted from a snapshot what they purged while they took it, and did not
+// record its end. Another replica's snapshot may then hold data whose tombstone no file has.
+bool may_have_purged_during_snapshot(const RestoreTarget& target) {
+  if (target.source_replication_factor <= 1) return false;
+  const SnapshotOrigin* origin = target.origin;
+  if (origin == nullptr) return true;
+  const auto placement = origin->placements.find(target.source->keyspace);
+  if (origin->is_automatic() || placement == origin->placements.end()) return false;
+  const int64_t age_seconds = get_wall_seconds() - origin->start_microseconds / 1'000'000;
+  return age_seconds > target.source->options.gc_grace_seconds &&
+         std::ranges::any_of(placement->second.ranges, [](const ReplicatedRange& range) {
+           return !range.delivered_time && range.replicas.size() > 1;
+         });
+}
+
+Result<> check_snapshot_kept_deletions(const RestoreTargets& targets) {
+  for (const auto& [source_id, target] : targets) {
+    if (!may_have_purged_during_snapshot(target)) continue;
+    return make_error(
+        ErrorCode::conflict,
+        "nothing was restored: this snapshot of release 0.2.0 or earlier does not record when it "
+        "ended, so it may lack deletions of table {} that were purged meanwhile, and deleted data "
+        "may return; none does if all snapshots of the backup ended within gc_grace_seconds={} of "
+        "the first one's start; confirm that, or accept the risk, with --allow-purged-deletions",
+        format_table_name(*target.source), target.source->options.gc_grace_seconds);
+  }
+  return {};
+}
+
+// Restores data files on the current core.
+class FileRestorer {
+ public:
+  FileRestorer(BackupContext& context, const RestoreTargets& targets, WallSeconds min_expiry,
+               ProgressCounter& progress)
+      : targets_(targets), progress_(progress), partition_restorer_(context, min_expiry) {}
+
+  // Restores the calling core's share of the files.
+  Task<Result<>> restore_chain(const std::vector<Snapshot>& chain) {
+    const Result<> read_status = co_await read_chain(chain);
+    const Result<> write_status = co_await partition_restorer_.wait_for_writes();
+    co_return read_status ? write_status : read_status;
+  }
+
+  RestoreOmissions get_omissions() const { return omissions_; }
+
+ private:
+  Task<Result<>> read_chain(const std::vector<Snapshot>& chain) {
+    const SnapshotManifest& manifest = chain[0].manifest;
+    for (size_t index = get_core_id(); index < manifest.data_file_sizes.size();
+         index += get_core_count()) {
+      CO_RETURN_IF_ERROR(co_await restore_files(chain, index));
+    }
+    for (size_t index = get_core_id(); index < manifest.archives.size();
+         index += get_core_count()) {
+      CO_RETURN_IF_ERROR(co_await restore_archive(chain[0], index));
+    }
+    co_return Result<>();
+  }
+
+  Task<Result<>> restore_files(const std::vector<Snapshot>& chain, size_t file_index) {
+    CO_ASSIGN_OR_RETURN(auto reader,
+                        co_await SnapshotChainReader::open(chain, file_index, progress_));
+    std::optional<std::pair<TableId, std::string>> current_key;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(std::optional<SnapshotPart> part, co_await reader.read_next_part());
+      if (!part) co_return co_await partition_restorer_.finish_partition();
+      if (std::pair key(part->table_id, std::move(part->partition.key)); key != current_key) {
+        CO_RETURN_IF_ERROR(co_await partition_restorer_.finish_partition());
+        begin_partition(key.first, key.second);
+        current_key = std::move(key);
+      }
+      CO_RETURN_IF_ERROR(co_await partition_restorer_.add_part(std::move(part->partition.data)));
+    }
+  }
+
+  Task<Result<>> restore_archive(const Snapshot& snapshot, size_t archive_index) {
+    const storage::ManifestTable& archive = snapshot.manifest.archives[archive_index];
+    if (!targets_.contains(archive.id)) co_return Result<>();
+    size_t unreported_bytes = 0;
+    const auto add_part = [&](PartitionKey key, Bytes part, PositionRange range) -> Task<Result<>> {
+      CO_RETURN_IF_ERROR(validate_partition(part));
+      unreported_bytes += key.bytes.size() + part.size();
+      if (unreported_bytes >= kProgressStepBytes) {
+        co_await progress_.add_bytes(std::exchange(unreported_bytes, 0));
+      }
+      if (range.start == kMinPosition) begin_partition(archive.id, key.bytes);
+      CO_RETURN_IF_ERROR(co_await partition_restorer_.add_part(ByteBuffer(part)));
+      if (range.end != kMaxPosition) co_return Result<>();
+      co_return co_await partition_restorer_.finish_partition();
+    };
+    CO_ASSIGN_OR_RETURN(const bool is_intact,
+                        co_await storage::read_table_archive(
+                            archive, snapshot.get_archive_prefix(archive_index), add_part));
+    partition_restorer_.discard_partition();
+    omissions_.has_corrupt_blocks |= !is_intact;
+    co_await progress_.add_bytes(unreported_bytes);
+    co_return Result<>();
+  }
+
+  // If the restore omits the partition, its parts are ignored.
+  void begin_partition(TableId source_id, Bytes key) {
+    partition_restorer_.discard_partition();
+    const auto entry = targets_.find(source_id);
+    if (entry == targets_.end()) return;
+    const RestoreTarget& target = entry->second;
+    const Token token = compute_token(key);
+    if (target.origin && target.origin->is_foreign_token(target.source->keyspace, token)) return;
+    if (!are_legacy_keys_read(target.source->legacy_key_stage) &&
+        normalize_legacy_key(*target.source, key)) {
+      return;
+    }
+    if (target.origin && !target.includes_damaged_spans &&
+        target.origin->is_damaged_token(target.source->keyspace, token,
+                                        target.source_replication_factor)) {
+      omissions_.has_damaged_spans = true;
+      return;
+    }
+    partition_restorer_.begin_partition(*target.table, target.converter, std::string(key));
+  }
+
+  const RestoreTargets& targets_;
+  ProgressCounter& progress_;
+  PartitionRestorer partition_restorer_;
+  RestoreOmissions omissions_;
+};
+
+RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTargets& targets,
+                            bool is_finished) {
+  RestoreReceipt receipt{manifest.origin};
+  for (const auto& [source_id, target] : targets) {
+    RestoredTable& table = receipt.tables.emplace_back(
+        RestoredTable{.source_keyspace = target.source->keyspace,
+                      .source_id = source_id,
+                      .target_id = target.table->table_id,
+                      .is_finished = is_finished,
+                      .next_source_column_id = target.source->next_column_id,
+                      .source_legacy_key_stage = target.source->legacy_key_stage});
+    for (const ColumnSchema& column : target.source->columns) {
+      if (column.is_primary_key()) continue;
+      const ColumnSchema* target_column = target.table->find_column(column.name);
+      if (target_column == nullptr) table.absent_columns.push_back(column.name);
+      table.source_columns[column.id] = {
+          column.name, target_column ? std::optional(target_column->id) : std::nullopt,
+          target.converter.is_column_restored(column.id)};
+    }
+  }
+  return receipt;
+}
+
+}  // namespace
+
+Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLedger& ledger,
+                                              RestoreRequest request) {
+  const std::string& data_directory = context.data_directory;
+  CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await load_snapshot(data_directory, request.name));
+  if (std::optional<SnapshotOrigin>& origin = snapshot.manifest.origin) {
+    estimate_final_horizons(context, snapshot.manifest.schema, *origin);
+    // A rollback that was found later is recorded only in the original directory.
+    if (origin->is_pending) {
+      origin->is_intact = false;
+      origin->lost_spans = {storage::TokenSpan{}};
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const auto chain, co_await load_chain(data_directory, std::move(snapshot)));
+  const SnapshotManifest& manifest = chain[0].manifest;
+  RestoreSummary summary{chain[0].directory};
+  CO_ASSIGN_OR_RETURN(
+      const RestoreTargets targets,
+      match_tables(manifest, *context.get_services().cluster.get_metadata(), request, summary));
+  for (const Snapshot& part : chain) CO_RETURN_IF_ERROR(co_await check_data_files(part));
+  if (!request.allows_purged_deletions) {
+    CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(context, targets, summary.targets));
+    CO_RETURN_IF_ERROR(check_snapshot_kept_deletions(targets));
+  }
+
+  CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));
+  CO_ASSIGN_OR_RETURN(const WallSeconds min_expiry,
+                      co_await hold_purging(context, summary.targets));
+  CO_RETURN_IF_ERROR(
+      co_await raise_timestamp_floors(context, manifest, targets, context.purge_margin));
+  ProgressCounter progress(request.report_progress);
+  RestoreReceipt receipt = make_receipt(manifest, targets, true);
+  co_await ledger.add_earlier_losses(receipt);
+  const auto outcomes = co_await run_on_all_cores([&]() -> Task<Result<RestoreOmissions>> {
+    const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
+    FileRestorer restorer(context, targets, min_expiry, progress);
+    CO_RETURN_IF_ERROR(co_await restorer.restore_chain(chain));
+    co_return restorer.get_omissions();
+  });
+  // A changed table also makes writes fail, with a less specific error.
+  for (const auto& table : summary.targets) {
+    CO_RETURN_IF_ERROR(check_target_is_unchanged(context.get_services(), *table));
+  }
+  for (const Result<RestoreOmissions>& omissions : outcomes) {
+    CO_RETURN_IF_ERROR(omissions);
+    summary.has_skipped_damaged_spans |= omissions->has_damaged_spans;
+    if (omissions->has_corrupt_blocks && receipt.origin) receipt.origin->is_intact = false;
+  }
+  CO_RETURN_IF_ERROR(co_await ledger.record_receipt(std::move(receipt)));
+  summary.byte_count = progress.get_byte_count();
+  co_return summary;
+}
+
+}  // namespace widecore::backup

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "backup/snapshot_origin.h"
+#include "model/legacy_keys.h"
+#include "runtime/synchronization.h"
+
+namespace widecore::backup {
+
+struct BackupContext;
+
+// A column of a snapshot's table, outside the primary key.
+struct SourceColumn {
+  std::string name;
+  // Of the target's column with that name, at the restore. The type of that column may not match.
+  std::optional<ColumnId> target_id;
+  bool is_restored = false;
+  WIDECORE_FIELDS(name, target_id, is_restored)
+};
+
+struct RestoredTable {
+  std::string source_keyspace;
+  TableId source_id = 0;
+  TableId target_id = 0;  // A DROP or TRUNCATE of the target therefore voids the entry.
+  std::vector<std::string> absent_columns;  // Not restored, as the target had no such name.
+  bool is_finished = false;
+  // Format version 1 has none of the following.
+  std::map<ColumnId, SourceColumn> source_columns;
+  ColumnId next_source_column_id = 0;
+  // The PurgeState::get_permanent_losses() of the target that preceded the restore. From format
+  // version 4 on.
+  std::set<uint64_t> earlier_loss_ids;
+  LegacyKeyStage source_legacy_key_stage = LegacyKeyStage::stored;  // From format version 5 on.
+  WIDECORE_FIELDS(source_keyspace, source_id, target_id, absent_columns, is_finished,
+                  source_columns, next_source_column_id, earlier_loss_ids, source_legacy_key_stage)
+};
+
+// The tables that a node has begun to restore from one snapshot.
+struct RestoreReceipt {
+  std::optional<SnapshotOrigin> origin;  // Absent for all snapshots of format version 1.
+  std::vector<RestoredTable> tables;
+  WIDECORE_FIELDS(origin, tables)
+};
+
+struct ClusterReceipts {
+  std::vector<RestoreReceipt> receipts;
+  std::vector<std::string> unanswered_nodes;  // Their restores are unknown.
+};
+
+// Records this node's restores durably, and collects those of all nodes, since any node may restore
+// any part of a backup. Further nodes keep copies, because the receipt of an outdated snapshot must
+// outlive its node. Ownership: core 0, until the process ends.
+class RestoreLedger {
+ public:
+  // Starts answering the other nodes.
+  explicit RestoreLedger(BackupContext& context);
+
+  // Sets the earlier_loss_ids of each table. Call it before the first write of the restore.
+  Task<> add_earlier_losses(RestoreReceipt& receipt);
+  // Errors: those of the file.
+  Task<Result<>> record_receipt(RestoreReceipt receipt);
+  // A table is returned as unfinished if all replicas have since lost a span of its snapshot.
+  // Errors: those of the file.
+  Task<Result<ClusterReceipts>> collect_receipts();
+
+ private:
+  std::string get_path() const;
+  Task<Result<std::monostate>> store_receipt(RestoreReceipt receipt);
+  Task<Result<std::vector<RestoreReceipt>>> load_receipts();
+
+  BackupContext& context_;
+  Semaphore update_mutex_{1};
+};
+
+}  // namespace widecore::backup

@@ -1,0 +1,172 @@
+#include "backup/snapshot_horizons.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "backup/backup_context.h"
+#include "backup/table_selection.h"
+#include "cluster/cluster_service.h"
+#include "convergence/purge/purge_gate.h"
+#include "convergence/purge/purge_messages.h"
+#include "convergence/recovery/recovery_service.h"
+
+namespace widecore::backup {
+namespace {
+
+constexpr Duration kDeliveryTimeout = 8s;
+constexpr Duration kStateTimeout = 10s;
+
+// Returns true if the local node has every write that `holder` had at the call.
+Task<bool> check_delivery(BackupContext& context, NodeId holder, NodeId local_id) {
+  if (!context.get_services().cluster.is_node_up(holder)) co_return false;
+  const auto losses = co_await context.recovery.get_context().call_node(
+      holder, convergence::DeliveryWaitRequest{.peer = local_id}, kDeliveryTimeout);
+  co_return losses && losses->empty();
+}
+
+// Returns the least and the greatest horizon of the tokens of `span`.
+std::pair<WallSeconds, WallSeconds> find_horizon_bounds(BackupContext& context,
+                                                        storage::TokenSpan span) {
+  const convergence::PurgeState& state = context.get_services().purge_gate.get_state();
+  std::pair<WallSeconds, WallSeconds> bounds(UINT32_MAX, 0);
+  state.list_matching_spans(state, span, [&](const auto& range, const auto& /*other*/) {
+    bounds = {std::min(bounds.first, range.horizon.time),
+              std::max(bounds.second, range.horizon.time)};
+    return false;
+  });
+  return bounds;
+}
+
+WallSeconds subtract_margins(BackupContext& context, const SnapshotOrigin& origin,
+                             int margin_count) {
+  return std::max<int64_t>(
+      0, origin.start_microseconds / 1'000'000 - margin_count * context.purge_margin.count());
+}
+
+}  // namespace
+
+Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin) {
+  const std::set<NodeId> holders = list_other_replicas(origin);
+  std::vector<Task<bool>> checks;
+  checks.reserve(holders.size());
+  for (const NodeId holder : holders) {
+    checks.push_back(check_delivery(context, holder, origin.node_id));
+  }
+  std::map<NodeId, bool> has_delivered = {{origin.node_id, true}};
+  auto holder = holders.begin();
+  for (const bool result : co_await when_all(std::move(checks))) has_delivered[*holder++] = result;
+
+  // The coordinator of a later write may have a clock that is slow by the margin.
+  const WallSeconds start_time = subtract_margins(context, origin, 1);
+  for (auto& [keyspace, placement] : origin.placements) {
+    for (ReplicatedRange& range : placement.ranges) {
+      range.is_caught_up =
+          std::ranges::all_of(range.replicas, [&](NodeId id) { return has_delivered.at(id); });
+      range.delivered_time =
+          range.is_caught_up ? start_time : find_horizon_bounds(context, range.span).first;
+    }
+  }
+}
+
+void record_final_horizons(BackupContext& context, const Schema& schema, SnapshotOrigin& origin) {
+  for (auto& [keyspace, placement] : origin.placements) {
+    for (ReplicatedRange& range : placement.ranges) {
+      range.final_horizon = find_horizon_bounds(context, range.span).second;
+    }
+  }
+  const Schema& current_schema = context.get_services().cluster.get_metadata()->get_schema();
+  for (const auto& table : list_tables(schema)) {
+    const auto current = current_schema.find_table(table->keyspace, table->name);
+    origin.gc_grace_seconds[table->table_id] = std::min(
+        table->options.gc_grace_seconds, (current ? current : table)->options.gc_grace_seconds);
+  }
+}
+
+void estimate_final_horizons(BackupContext& context, const Schema& schema, SnapshotOrigin& origin) {
+  if (!origin.gc_grace_seconds.empty()) return;
+  for (auto& [keyspace, placement] : origin.placements) {
+    for (ReplicatedRange& range : placement.ranges) {
+      range.final_horizon = subtract_margins(context, origin, 2);
+    }
+  }
+  for (const auto& table : list_tables(schema)) {
+    origin.gc_grace_seconds[table->table_id] = table->options.gc_grace_seconds;
+  }
+}
+
+void record_former_horizons(BackupContext& context, const Schema& schema, SnapshotOrigin& origin) {
+  const convergence::PurgeState& state = context.get_services().purge_gate.get_state();
+  for (const auto& table : list_tables(schema)) {
+    const WallSeconds former_horizon = state.get_former_horizon(table->table_id);
+    if (former_horizon == 0) continue;
+    WallSeconds& grace = origin.gc_grace_seconds.at(table->table_id);
+    for (const ReplicatedRange& range : origin.placements.at(table->keyspace).ranges) {
+      if (range.final_horizon == 0) continue;  // Nothing of it is purged.
+      grace = std::min(grace, range.final_horizon - std::min(range.final_horizon, former_horizon));
+    }
+  }
+}
+
+Task<Result<convergence::PurgeState>> fetch_purge_state(BackupContext& context,
+                                                        const TableList& tables) {
+  const BackupServices& services = context.get_services();
+  const auto metadata = services.cluster.get_metadata();
+  std::set<const ReplicaMap*> replica_maps;
+  for (const auto& table : tables) {
+    if (const auto map = metadata->find_replica_map(table->keyspace))
+      replica_maps.insert(map.get());
+  }
+  std::set<NodeId> replicas;
+  for (const ReplicaMap* replica_map : replica_maps) {
+    for (const Token token : replica_map->get_ring().get_tokens()) {
+      std::ranges::copy(replica_map->get_replicas(token), std::inserter(replicas, replicas.end()));
+    }
+    co_await yield_if_needed();
+  }
+  replicas.erase(metadata->get_local_node_id());
+  convergence::PurgeState merged = services.purge_gate.get_state();
+  for (const NodeId replica : replicas) {
+    CO_ASSIGN_OR_RETURN(const std::optional<convergence::PurgeState> state,
+                        co_await services.rpc.call(metadata->get_node(replica).get_endpoint(),
+                                                   convergence::PurgeStateRequest(),
+                                                   get_monotonic_time() + kStateTimeout));
+    if (state) merged.merge_from(*state);
+  }
+  co_return merged;
+}
+
+bool may_have_purged_deletions(BackupContext& context, const convergence::PurgeState& state,
+                               const SnapshotOrigin& origin, const TableSchema& source,
+                               const TableSchema& target) {
+  const auto placement = origin.placements.find(source.keyspace);
+  if (placement == origin.placements.end()) return false;
+  const Uuid& cluster_id = context.get_services().cluster.get_metadata()->get_topology().cluster_id;
+  const bool is_own_table = origin.cluster_id == cluster_id && source.table_id == target.table_id;
+  WallSeconds grace = target.options.gc_grace_seconds;
+  if (is_own_table) grace = std::min<WallSeconds>(grace, source.options.gc_grace_seconds);
+  // Present if the table had data before any restore.
+  const std::optional<WallSeconds> first_write_time =
+      is_own_table ? 0 : state.find_first_write_time(target.table_id);
+  if (!first_write_time && !state.has_hold_time(target.table_id)) return false;
+  const WallSeconds former_horizon = state.get_former_horizon(target.table_id);
+  const bool counts_former_horizon =
+      first_write_time || former_horizon > state.get_hold_time(target.table_id);
+  return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
+    const WallSeconds time =
+        std::max(first_write_time.value_or(0),
+                 range.delivered_time.value_or(subtract_margins(context, origin, 1)));
+    if (counts_former_horizon && former_horizon > time) return true;
+    const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
+      return range_state.horizon.get_table_horizon(target.table_id, grace) > time;
+    };
+    // Without earlier writes, a span under a hold has purged nothing.
+    return std::ranges::any_of(
+        state.list_matching_spans(state, range.span, is_purged), [&](storage::TokenSpan span) {
+          return first_write_time ||
+                 state.get_purge_horizon(target.table_id, span.first, grace) != 0;
+        });
+  });
+}
+
+}  // namespace widecore::backup

@@ -1,0 +1,91 @@
+#include "backup/table_selection.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace widecore::backup {
+namespace {
+
+// Returns names of the form KEYSPACE.TABLE.
+Result<std::set<std::string>> parse_table_names(const std::string& text,
+                                                const std::optional<std::string>& keyspace) {
+  std::vector<std::string> names = absl::StrSplit(text, ',', absl::SkipWhitespace());
+  for (std::string& name : names) {
+    absl::StripAsciiWhitespace(&name);
+    if (keyspace && !name.contains('.')) name = fmt::format("{}.{}", *keyspace, name);
+  }
+  const auto is_qualified = [](const std::string& name) { return name.contains('.'); };
+  if (names.empty() || !std::ranges::all_of(names, is_qualified)) {
+    return make_error(ErrorCode::invalid_argument, "expected KEYSPACE.TABLE, not '{}'", text);
+  }
+  return std::set(names.begin(), names.end());
+}
+
+}  // namespace
+
+TableList list_tables(const Schema& schema) {
+  TableList tables;
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (name != kBatchLogTableName) tables.push_back(table);
+    }
+  }
+  std::ranges::sort(tables, {}, [](const auto& table) { return table->table_id; });
+  return tables;
+}
+
+Result<Schema> select_tables(const Schema& schema, const TableSelection& selection,
+                             std::string_view schema_description) {
+  Schema selected = schema;
+  selected.roles = std::make_shared<RoleMap>();
+  if (!selection.is_explicit()) return selected;
+  if (selection.keyspace && schema.find_keyspace(*selection.keyspace) == nullptr) {
+    return make_error(ErrorCode::not_found, "{} has no keyspace '{}'", schema_description,
+                      *selection.keyspace);
+  }
+  std::set<std::string> names;
+  if (selection.tables) {
+    ASSIGN_OR_RETURN(names, parse_table_names(*selection.tables, selection.keyspace));
+  }
+  selected.keyspaces.clear();
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    if (selection.keyspace && *selection.keyspace != keyspace_name) continue;
+    KeyspaceSchema copy = *keyspace;
+    std::erase_if(copy.tables, [&](const auto& entry) {
+      return entry.first == kBatchLogTableName ||
+             (selection.tables && names.erase(format_table_name(*entry.second)) == 0);
+    });
+    if (selection.tables && copy.tables.empty()) continue;
+    selected.keyspaces[keyspace_name] = std::make_shared<KeyspaceSchema>(std::move(copy));
+  }
+  if (names.empty()) return selected;
+  return make_error(ErrorCode::not_found, "{} has no table {}", schema_description,
+                    fmt::join(names, ", "));
+}
+
+Result<> check_table_is_unchanged(const Schema& schema, const TableSchema& table,
+                                  std::string_view activity) {
+  const auto current = schema.find_table(table.keyspace, table.name);
+  const auto has_column = [&](const ColumnSchema& column) {
+    return std::ranges::count(current->columns, column.id, &ColumnSchema::id) != 0;
+  };
+  if (current != nullptr && current->table_id == table.table_id &&
+      current->legacy_key_stage == table.legacy_key_stage &&
+      std::ranges::all_of(table.columns, has_column)) {
+    return {};
+  }
+  return make_error(ErrorCode::conflict,
+                    "table {} was dropped or truncated, lost a column, or had its keys moved by an "
+                    "upgrade, during {}",
+                    format_table_name(table), activity);
+}
+
+std::string format_table_name(const TableSchema& table) {
+  return fmt::format("{}.{}", table.keyspace, table.name);
+}
+
+}  // namespace widecore::backup

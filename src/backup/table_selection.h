@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/schema.h"
+
+namespace widecore::backup {
+
+using TableList = std::vector<std::shared_ptr<const TableSchema>>;
+
+// The parameters `keyspace` and `table` of a backup command. By default it selects all tables.
+struct TableSelection {
+  std::optional<std::string> keyspace;
+  // Comma-separated names, each KEYSPACE.TABLE, or TABLE if `keyspace` is given.
+  std::optional<std::string> tables;
+
+  bool is_explicit() const { return keyspace || tables; }
+};
+
+// Returns the tables that clients see, ascending by id.
+TableList list_tables(const Schema& schema);
+// Returns `schema` without roles and with only the selected tables. `schema_description`, such as
+// "the cluster", is for errors. Errors: invalid_argument, not_found.
+Result<Schema> select_tables(const Schema& schema, const TableSelection& selection,
+                             std::string_view schema_description);
+// The data of a table id or a column id that has been replaced is gone. `activity`, such as "the
+// restore", is for errors. Errors: conflict: `schema` lacks one of the ids of `table`.
+Result<> check_table_is_unchanged(const Schema& schema, const TableSchema& table,
+                                  std::string_view activity);
+// Returns KEYSPACE.TABLE.
+std::string format_table_name(const TableSchema& table);
+
+}  // namespace widecore::backup
