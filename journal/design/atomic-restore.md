@@ -31,6 +31,14 @@ staged partition has no size limit.
 
 ## Costs
 
+One restore of 30 MB into three two-core nodes, one run each on a busy shared machine (a development build against the release):
+
+| Partition size | 0.3.0 | Now |
+|---|---|---|
+| 50 KB | 0.53 s | 0.53 s |
+| 500 KB | 0.61 s | 0.31 s |
+| 3 MB | 0.59 s | 1.66 s |
+
 - A large partition needs replicas that can be sources of a repair, so its restore fails during a recovery or a topology change of its token, and below feature level 5.
 - A restore keeps one record of each snapshot of a chain in memory, on each core.
 - A snapshot reads the first 256 KiB of a large partition twice, and keeps its SSTables until it has read the partition.
