@@ -33,6 +33,7 @@ mostly took the image after the witness had become unreachable.
 1. **A position file that a moved node has left behind verified an old disk.** A node moved beside a dead replica, and a true `confirm-disks` ended its wait. It later started
    on its first machine with the disk as it was at the move. With the dead replica back and the third cut off, 100 of 100 `QUORUM` reads were stale.
    The address fence is what voids such a file, and the confirmation skips it. Random schedules had missed this, because all witnesses were up during their moves.
+   After [the fix](../design/position-file.md#a-file-that-is-left-behind), a return from another address or runtime directory causes no stale read. A return from another machine still does, and `confirm-disks` now asserts that there is none.
 2. Two further upgrade runs showed a known issue: a late write revives a row whose tombstone was purged before the upgrade. The runs above send no such write.
 3. If one of three voters loses its disk and another reboots, `QUORUM` needs `confirm-disks`, as documented. The emptied node refuses that command. Three runs ended early for this reason.
 4. With a `DROP` or `TRUNCATE` every second or two, one rebuild of 55 MiB took 45 s and another had not ended after 120 s. The cause is unknown.
