@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <new>
 #include <span>
 
@@ -26,9 +27,20 @@ constexpr size_t kMinPageBytes = 4_KiB;
 constexpr size_t kMinPageCount = 256;
 constexpr size_t kMinSlotBytes = 64;
 // The reclaimable pages may be this fraction of the capacity.
-constexpr size_t kWasteDivisor = 64;
+constexpr size_t kWasteDivisor = 128;
 // The emptiest of this many pages is evacuated.
 constexpr size_t kSampledPageCount = 16;
+// Few allocations are larger.
+constexpr size_t kMaxFineSlotBytes = 16_KiB;
+
+// Returns the size class after `size`. More classes waste less of each slot but more pages, and the
+// sum is least if their number follows the square root of `page_count`.
+size_t get_next_class_size(size_t size, size_t page_count) {
+  const auto fine_count = std::bit_floor(static_cast<size_t>(std::sqrt(page_count / 8)));
+  const size_t classes_per_doubling =
+      size < kMaxFineSlotBytes ? std::clamp<size_t>(fine_count, 4, 16) : 4;
+  return size + std::max<size_t>(16, std::bit_floor(size) / classes_per_doubling);
+}
 
 }  // namespace
 
@@ -61,7 +73,8 @@ SlabAllocator::SlabAllocator(size_t capacity_bytes)
     : page_bytes_(
           std::clamp(std::bit_floor(capacity_bytes / kMinPageCount), kMinPageBytes, kMaxPageBytes)),
       max_reclaimable_page_count_(capacity_bytes / kWasteDivisor / page_bytes_) {
-  for (size_t size = kMinSlotBytes; size <= page_bytes_ / 2; size = get_allocation_size(size + 1)) {
+  for (size_t size = kMinSlotBytes; size <= page_bytes_ / 2;
+       size = get_next_class_size(size, capacity_bytes / page_bytes_)) {
     // The slots fill their page, so they are slightly smaller or larger than `size`.
     const uint32_t count = page_bytes_ / size;
     if (!size_classes_.empty() && size_classes_.back().slots_per_page == count) continue;
