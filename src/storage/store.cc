@@ -318,7 +318,7 @@ Task<> Store::Components::run_maintenance_loop() {
 Task<> Store::Components::run_cache_compression_loop() {
   while (true) {
     // A pass visits every entry, so the interval grows with the cache.
-    const Duration interval = kMaintenanceInterval * (1 + budget.cache_and_index_bytes / 256_MiB);
+    const Duration interval = kMaintenanceInterval * (2 + budget.cache_and_index_bytes / 256_MiB);
     const Counter& disk_reads = tree->get_context().foreground_read_count;
     const uint64_t initial_read_count = disk_reads.get_value();
     co_await sleep_for(interval);

@@ -19,17 +19,17 @@ constexpr size_t kWindowSlackDivisor = 16;
 // An eviction is recent until this much more was evicted from the same queue.
 constexpr size_t kRecentEvictionDivisor = 16;
 // An epoch ends when this much was written to the entries.
-constexpr size_t kEpochWriteDivisor = 6;
+constexpr size_t kEpochWriteDivisor = 3;
 
 // An epoch has this many hits for each node. Misses shorten it, since they indicate a change.
-constexpr size_t kEpochHitsPerNode = 32;
+constexpr size_t kEpochHitsPerNode = 64;
 constexpr size_t kEpochHitsPerMiss = 4;
 constexpr size_t kMinEpochNodeCount = 256;
 
 // A miss of this size costs twice as much as a miss of a tiny entry.
 constexpr double kMissCostBytes = 32_KiB;
 // A victim is the worst of at least this many nodes of the main queue.
-constexpr size_t kMinSampleCount = 4;
+constexpr size_t kMinSampleCount = 8;
 constexpr size_t kMaxStepCount = 64;
 
 void prefetch_node(const CachePolicy::Node& node) {

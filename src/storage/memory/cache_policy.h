@@ -20,7 +20,7 @@ namespace widecore::storage {
 // Ownership: one core. The policy links nodes, but does not own them.
 class CachePolicy {
  public:
-  static constexpr uint8_t kMaxReadCount = 31;
+  static constexpr uint8_t kMaxReadCount = 127;
 
   class Node : public ListNode {
    public:
@@ -31,8 +31,8 @@ class CachePolicy {
    private:
     friend class CachePolicy;
     struct State {
-      uint64_t size_bytes : 40 = 0;
-      uint64_t read_count : 5 = 0;  // As of `epoch`.
+      uint64_t size_bytes : 39 = 0;
+      uint64_t read_count : 7 = 0;  // As of `epoch`.
       uint64_t is_in_window : 1 = true;
       uint64_t was_read : 1 = false;  // Since it last reached the end of the window.
       uint64_t epoch : 8 = 0;
@@ -57,6 +57,8 @@ class CachePolicy {
   }
 
   bool is_hot(const Node& node) const { return get_read_count(node) >= kHotReadCount; }
+  // The gap to is_hot() keeps most nodes from alternating as their counts are halved.
+  bool is_cold(const Node& node) const { return get_read_count(node) < kHotReadCount * 2 / 3; }
 
   static bool is_in_window(const Node& node) { return node.state_.is_in_window; }
 
@@ -88,7 +90,7 @@ class CachePolicy {
 
   struct Ghost {
     uint16_t hash_suffix = 0;
-    uint8_t read_count : 5 = 0;  // As of `epoch`.
+    uint8_t read_count : 7 = 0;  // As of `epoch`.
     uint8_t was_in_window : 1 = false;
     uint8_t epoch = 0;
     uint32_t evicted_units = 0;  // The value of evicted_units_ at its eviction.
@@ -98,7 +100,7 @@ class CachePolicy {
   };
 
   uint8_t decay_count(uint8_t count, uint8_t count_epoch) const {
-    return count >> std::min<uint8_t>(epoch_ - count_epoch, 5);
+    return count >> std::min<uint8_t>(epoch_ - count_epoch, 7);
   }
   size_t& get_queue_bytes(const Node& node) {
     return node.state_.is_in_window ? window_bytes_ : main_bytes_;

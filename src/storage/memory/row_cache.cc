@@ -1,9 +1,8 @@
 #include "storage/memory/row_cache.h"
 
-#include <lz4.h>
-
 #include "base/assert.h"
 #include "runtime/scheduler.h"
+#include "storage/memory/compressed_partition.h"
 
 namespace widecore::storage {
 namespace {
@@ -14,13 +13,13 @@ constexpr size_t kMaxRelocatedBytes = 256_KiB;
 constexpr size_t kMaxEvictionCount = 64;
 constexpr size_t kMaxBlockCount = 2048;
 // Blocks and group heads make hits faster, but take half as much memory again. Up to this size only
-// a hot partition has them.
+// a frequently read partition has them: one with a saturated count, or with the second constant
+// while much of the cache is free.
 constexpr size_t kMaxUnsplitSize = 32_KiB;
+constexpr uint8_t kMinSplitReadCount = 15;
 // A partition with a large row is evicted after this many small writes without a read.
 constexpr uint8_t kMaxExpensiveMergeCount = 8;
-// Compression must save an eighth of at least this many bytes.
 constexpr size_t kMinCompressedSize = 512;
-constexpr size_t kMinSavingDivisor = 8;
 // The entry, the key and the start of the contents.
 constexpr size_t kEntryPrefetchSize = 256;
 
@@ -121,7 +120,7 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
     }
     decompress_entry(entry);
   }
-  if (entry->is_unsplit() && policy_.is_hot(*entry)) [[unlikely]] {
+  if (entry->is_unsplit() && should_split(*entry)) [[unlikely]] {
     replace_entry(entry, PackedPartition::create<Entry>(key.key, entry->get_contents(),
                                                         get_source(key.hash)));
     update_size(*entry);
@@ -148,6 +147,12 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
                      *uncached_ranges);
   }
   return false;
+}
+
+bool RowCache::should_split(const Entry& entry) const {
+  const bool has_free_memory = policy_.get_memory_bytes() < policy_.get_capacity_bytes() / 8 * 7;
+  return policy_.get_read_count(entry) >=
+         (has_free_memory ? kMinSplitReadCount : CachePolicy::kMaxReadCount);
 }
 
 void RowCache::replace_entry(Entry*& entry, Entry* replacement) {
@@ -247,13 +252,14 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
       [[unlikely]] {
     return remove_entry(*entry);
   }
+  policy_.record_write(change.size());
+  if (entry->is_compressed() && try_add_pending_change(entry, change)) return enforce_capacity();
   decompress_entry(entry);
   if (entry->heads.is_valid() && !entry->heads.try_splice_row(*entry, change, scratch_)) {
     store_heads(entry, entry->heads.merge_change(entry->get_contents(), change, scratch_, heads_));
   }
   replace_entry(entry, PackedPartition::merge_change(*entry, change, scratch_, get_source(key.hash),
                                                      kMaxUnsplitSize));
-  policy_.record_write(change.size());
   limit_block_count(*entry);
   update_size(*entry);
   enforce_capacity();
@@ -285,7 +291,7 @@ Task<> RowCache::compress_cold_partitions() {
   if (!std::exchange(has_evicted_, false)) co_return;
   co_await visit_links([&](Entry*& entry) {
     const bool is_eligible = !entry->is_compressed() && !entry->is_incompressible &&
-                             entry->get_blocks() == nullptr && !policy_.is_hot(*entry) &&
+                             entry->get_blocks() == nullptr && policy_.is_cold(*entry) &&
                              !CachePolicy::is_in_window(*entry) &&
                              entry->get_contents().size() >= kMinCompressedSize;
     if (is_eligible) compress_entry(entry);
@@ -296,26 +302,33 @@ Task<> RowCache::compress_cold_partitions() {
 void RowCache::compress_entry(Entry*& entry) {
   entry->prefetch_contents();
   const Bytes contents = entry->get_contents();
-  scratch_.resize(contents.size() - contents.size() / kMinSavingDivisor);
-  const size_t size =
-      LZ4_compress_default(contents.data(), scratch_.data(), contents.size(), scratch_.size());
-  entry->is_incompressible = size == 0;
-  if (entry->is_incompressible) return;
-  auto* compressed = PackedPartition::create<Entry>(
-      entry->get_key(), scratch_.view().substr(0, size), nullptr, get_source(entry->hash));
-  compressed->saved_bytes = contents.size() - size;
+  entry->is_incompressible = !CompressedPartition::compress_partition(contents, scratch_);
+  if (!entry->is_incompressible) store_compressed(entry, contents.size() - scratch_.size());
+}
+
+void RowCache::store_compressed(Entry*& entry, uint32_t saved_bytes) {
+  auto* compressed =
+      PackedPartition::create<Entry>(entry->get_key(), scratch_, nullptr, get_source(entry->hash));
+  compressed->saved_bytes = saved_bytes;
   replace_entry(entry, compressed);
   update_size(*entry);
 }
 
+bool RowCache::try_add_pending_change(Entry*& entry, Bytes change) {
+  const CompressedPartition partition(entry->get_contents());
+  const std::optional<Bytes> merged = partition.merge_pending_changes(change, second_scratch_);
+  if (!merged) return false;
+  const Splice splice{partition.get_pending_changes(), *merged};
+  if (entry->try_splice_contents(splice)) return true;
+  scratch_.assign({entry->get_contents().data(), splice.removed.data()});
+  scratch_.append(splice.inserted);
+  store_compressed(entry, entry->saved_bytes);
+  return true;
+}
+
 Bytes RowCache::decompress_contents(const Entry& entry) {
   entry.prefetch_contents();
-  const Bytes compressed = entry.get_contents();
-  scratch_.resize(compressed.size() + entry.saved_bytes);
-  const int size =
-      LZ4_decompress_safe(compressed.data(), scratch_.data(), compressed.size(), scratch_.size());
-  WIDECORE_ASSERT(std::cmp_equal(size, scratch_.size()), "a cached partition has size={}, not {}",
-                  size, scratch_.size());
+  CompressedPartition(entry.get_contents()).decompress_partition(scratch_, second_scratch_);
   return scratch_;
 }
 

@@ -80,7 +80,7 @@ class RowCache {
   Task<> visit_partitions(absl::FunctionRef<void(const PartitionUse&)> visit_partition);
 
   // If anything was evicted since the previous call, compresses the small partitions of the main
-  // queue that are not hot. A write decompresses its partition. It yields.
+  // queue that are cold. It yields.
   Task<> compress_cold_partitions();
 
   void remove_partition(const HashedKey& key);
@@ -131,12 +131,17 @@ class RowCache {
   // Returns the pointer that refers to the entry, or the null that ends its bucket.
   Entry*& find_link(const HashedKey& key);
   const Entry* find_entry_by_hash(uint64_t hash) const;
+  bool should_split(const Entry& entry) const;
   // `replacement` may be null. The caller then calls update_size().
   static void replace_entry(Entry*& entry, Entry* replacement);
   // Passes the link of each entry to `visit_link`, which may replace the entry. It yields between
   // buckets, also after each one for which `visit_link` returns true.
   Task<> visit_links(absl::FunctionRef<bool(Entry*&)> visit_link);
   void compress_entry(Entry*& entry);
+  // Makes scratch_, which has a CompressedPartition, the contents of `entry`.
+  void store_compressed(Entry*& entry, uint32_t saved_bytes);
+  // Returns false, with nothing changed, if the compressed `entry` should be decompressed instead.
+  bool try_add_pending_change(Entry*& entry, Bytes change);
   // The result is in scratch_.
   Bytes decompress_contents(const Entry& entry);
   void decompress_entry(Entry*& entry);
@@ -162,6 +167,7 @@ class RowCache {
   std::array<uint32_t, 2048> absent_hash_suffixes_{};
   bool has_evicted_ = false;
   ByteBuffer scratch_;
+  ByteBuffer second_scratch_;
   ReadResult heads_;
 };
 

@@ -167,6 +167,39 @@ TEST_F(RowCacheTest, CompressesColdPartitionsOnlyWhenFullAndServesThemUnchanged)
   EXPECT_EQ(hit_count, cached_count);
 }
 
+TEST_F(RowCacheTest, WritesKeepAPartitionCompressedAndGiveSameResultAsMerge) {
+  const ByteBuffer partition = encode_row(0, 0, 4000);
+  for (int index = 0; index < 300; ++index) {
+    cache_.insert_partition(cache_.hash_key(make_key(std::to_string(index))), partition);
+  }
+  Simulation simulation(1);
+  simulation.run_task(simulation.add_machine({}),
+                      [&] { return cache_.compress_cold_partitions(); });
+  Random random(1);
+  size_t still_compressed_count = 0;
+  for (int index = 0; index < 300; index += 3) {
+    const std::string key_bytes = std::to_string(index);
+    const HashedKey key = cache_.hash_key(make_key(key_bytes));
+    if (!read_cached(key, {})) continue;
+    const size_t initial_bytes = cache_.get_memory_bytes();
+    ByteBuffer expected = encode_row(0, 0, 4000);
+    // The last writes exceed the limit of the pending changes.
+    for (int write_count = 1; write_count <= 30; ++write_count) {
+      const ByteBuffer change = encode_row(1 + random.draw_below(4), random.draw_below(8), 40);
+      cache_.apply_change(key, change);
+      ByteBuffer merged;
+      merge_partitions(std::array<Bytes, 2>{expected, change}, merged);
+      expected = std::move(merged);
+      ReadResult result;
+      ASSERT_TRUE(cache_.read_partition(key, {}, result));
+      ASSERT_EQ(result.partition.view(), expected.view());
+      if (write_count == 5)
+        still_compressed_count += cache_.get_memory_bytes() < initial_bytes + 1000;
+    }
+  }
+  EXPECT_GT(still_compressed_count, 50);
+}
+
 TEST_F(RowCacheTest, AppendedPartitionKeepsOnlyBlocksThatAreRead) {
   const HashedKey key = cache_.hash_key(make_key("large"));
   cache_.insert_block(key, Bytes("\0", 1), {parse_partition(row_).entries}, {});
