@@ -69,6 +69,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Metrics by table](design/table-metrics.md)
 - [The timestamp floor](design/timestamp-floor.md)
 - [Token allocation](design/token-allocation.md)
+- [Keeping a replica group's tokens in its range](design/grouped-tokens.md)
 - [Moving ranges between nodes](design/topology-changes.md)
 - [Tracked reads](design/tracked-reads.md)
 - [Renamed fields and legacy keys](design/user-type-keys.md)

@@ -38,8 +38,9 @@ A decommission cannot rebalance either. When the first six of 18 added nodes lea
 one replica and 17% at three. Six further joins bring it back within 10%.
 
 **Wrong guess.** The one-token ranges were expected to be free. Repair spends round trips on each range, so a simulated
-repair of five nodes on a slow network took over 120 s with 150 ranges instead of 60. Such a range now joins the one before
-it if the replicas are the same, and only the core that owns its token compares it.
+repair of five nodes on a slow network took over 120 s with 150 ranges instead of 60. Such a range was then joined to the one before
+it if the replicas were the same, and only the core that owned its token compared it. These ranges also made nearly all nodes
+replicas of each other, so 0.4.0 [removed them](grouped-tokens.md).
 
 **How many groupings.** One run each on 42 noisy virtual machines, with the set-up of [scale](../../docs/internals/scale.md). One node froze
 after 11 s at 3,000 operations/s per core, and started with an empty disk 12 s later. No answer was wrong.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
 #include "runtime/scheduler.h"
 
 namespace widecore::cluster {
@@ -57,11 +58,18 @@ std::vector<RingNode> Topology::list_ring_nodes() const {
   return ring_nodes;
 }
 
+std::shared_ptr<const TokenRing> Topology::make_ring() const {
+  return std::make_shared<const TokenRing>(list_ring_nodes(), token_grouping);
+}
+
 std::shared_ptr<const ReplicaMap> Topology::place_replicas(
     const std::shared_ptr<const TokenRing>& ring, const KeyspaceSchema& keyspace) const {
+  WIDECORE_ASSERT(ring->get_grouping() == token_grouping, "the ring is not that of epoch={}",
+                  epoch);
   ReplicaMapOptions options{.version = epoch};
   if (!is_moving_data()) return std::make_shared<ReplicaMap>(ring, keyspace.replication, options);
   ReplicaMapOptions next_options = options;
+  next_options.groups_tokens = token_grouping == TokenGrouping::regrouping;
   for (const NodeInfo& node : nodes) {
     if (node.tokens.empty()) continue;
     if (!node.is_in_current_ring()) options.excluded_nodes.push_back(node.id);
@@ -97,8 +105,7 @@ ClusterMetadata::ClusterMetadata(Epoch epoch, std::shared_ptr<const Schema> sche
 Task<> ClusterMetadata::compute_placement(const ClusterMetadata* previous) {
   const bool has_same_ring = previous != nullptr && previous->topology_ == topology_;
   co_await yield_if_needed();
-  ring_ = has_same_ring ? previous->ring_
-                        : std::make_shared<const TokenRing>(topology_->list_ring_nodes());
+  ring_ = has_same_ring ? previous->ring_ : topology_->make_ring();
   for (const auto& [name, keyspace] : schema_->keyspaces) {
     co_await yield_if_needed();
     std::shared_ptr<const ReplicaMap> map;

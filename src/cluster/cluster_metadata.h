@@ -122,8 +122,10 @@ struct Topology {
   std::map<NodeId, Suspension> suspensions;
   Epoch placement_epoch = 0;       // Of the last change that may have affected a ReplicaMap.
   uint32_t replica_groupings = 0;  // 0 in a cluster that was founded without replica groups.
+  // `regrouping` only while is_moving_data(). It stays `ungrouped` if `replica_groupings` is 0.
+  TokenGrouping token_grouping = TokenGrouping::ungrouped;
   WIDECORE_FIELDS(epoch, cluster_id, cluster_name, ignore_msb, tokens_per_node, nodes, transition,
-                  suspensions, placement_epoch, replica_groupings)
+                  suspensions, placement_epoch, replica_groupings, token_grouping)
 
   bool is_moving_data() const {
     return transition && transition->stage != TransitionStage::cleanup;
@@ -142,7 +144,8 @@ struct Topology {
   // Whether `node` is the one that clients reach at its IP address.
   bool owns_client_address(const NodeInfo& node) const;
   std::vector<RingNode> list_ring_nodes() const;
-  // `ring` is made of list_ring_nodes().
+  std::shared_ptr<const TokenRing> make_ring() const;
+  // `ring` is a result of make_ring().
   std::shared_ptr<const ReplicaMap> place_replicas(const std::shared_ptr<const TokenRing>& ring,
                                                    const KeyspaceSchema& keyspace) const;
 };

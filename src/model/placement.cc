@@ -4,6 +4,8 @@
 #include <numeric>
 #include <optional>
 
+#include "model/group_tokens.h"
+
 namespace widecore {
 namespace {
 
@@ -29,7 +31,7 @@ class SubRing {
     }
     ReplicaSelector selector(replication_factor, node_count, racks.size());
     for (size_t index = 0; !selector.is_complete(); ++index) {
-      const NodeId owner = ring.get_token_owner(index);
+      const NodeId owner = ring.get_node_tokens()[index].second;
       if (rack_indexes_[owner] != kNoRack) selector.offer_node(owner, rack_indexes_[owner]);
     }
     replicas_.assign(selector.get_replicas().begin(), selector.get_replicas().end());
@@ -37,24 +39,31 @@ class SubRing {
 
   size_t get_replica_count() const { return replicas_.size(); }
 
-  // Writes the replicas of range `i` at output[i * stride]. A range's replicas are its owner and
-  // all but one of the next range's, so one backward pass suffices however the racks are spread.
+  // Writes the replicas of range `i` at output[i * stride]. A token's replicas are its owner and
+  // all but one of the next token's, so one backward pass suffices however the racks are spread.
   void write_replicas(std::span<NodeId> output, size_t stride) {
     if (replicas_.empty()) return;
-    for (size_t index = ring_.get_tokens().size(); index-- > 0;) {
-      const NodeId owner = ring_.get_token_owner(index);
-      if (rack_indexes_[owner] != kNoRack) {
-        for (size_t moved = find_displaced_index(owner); moved > 0; --moved) {
-          replicas_[moved] = replicas_[moved - 1];
-        }
-        replicas_[0] = owner;
+    const auto node_tokens = ring_.get_node_tokens();
+    size_t token_index = 0;  // Of the node token that has `replicas_`.
+    for (size_t range_index = ring_.get_tokens().size(); range_index-- > 0;) {
+      while (token_index != ring_.get_node_token_index(range_index)) {
+        token_index = (token_index == 0 ? node_tokens.size() : token_index) - 1;
+        prepend_owner(node_tokens[token_index].second);
       }
-      std::ranges::copy(replicas_, &output[index * stride]);
+      std::ranges::copy(replicas_, &output[range_index * stride]);
     }
   }
 
  private:
   static constexpr uint32_t kNoRack = UINT32_MAX;
+
+  void prepend_owner(NodeId owner) {
+    if (rack_indexes_[owner] == kNoRack) return;
+    for (size_t moved = find_displaced_index(owner); moved > 0; --moved) {
+      replicas_[moved] = replicas_[moved - 1];
+    }
+    replicas_[0] = owner;
+  }
 
   // The replica that `owner` displaces is itself, else the last that repeats a rack, else the last.
   size_t find_displaced_index(NodeId owner) const {
@@ -91,8 +100,14 @@ uint32_t ReplicationSettings::get_datacenter_factor(std::string_view datacenter)
   return entry == datacenter_factors.end() ? 0 : entry->second;
 }
 
+TokenRing::TokenRing(std::vector<RingNode> nodes, TokenGrouping grouping)
+    : nodes_(std::move(nodes)), grouping_(grouping) {
+  sort_node_tokens();
+  divide_into_ranges();
+}
+
 // A bucket sort, which takes linear time because tokens are spread evenly.
-TokenRing::TokenRing(std::vector<RingNode> nodes) : nodes_(std::move(nodes)) {
+void TokenRing::sort_node_tokens() {
   size_t token_count = 0;
   for (const RingNode& node : nodes_) token_count += node.tokens.size();
   const int bucket_bits = std::bit_width(token_count | 1);
@@ -113,11 +128,31 @@ TokenRing::TokenRing(std::vector<RingNode> nodes) : nodes_(std::move(nodes)) {
     const uint32_t end = bucket_starts_[bucket + 1];
     if (end - start > 1) std::sort(entries.begin() + start, entries.begin() + end);
   }
-  tokens_.resize(token_count);
-  owners_.resize(token_count);
-  for (size_t index = 0; index < token_count; ++index) {
-    std::tie(tokens_[index], owners_[index]) = entries[index];
+  node_tokens_ = std::move(entries);
+}
+
+void TokenRing::divide_into_ranges() {
+  std::ranges::fill(bucket_starts_, 0);
+  const auto add_range = [this](Token last_token, size_t node_token_index) {
+    tokens_.push_back(last_token);
+    node_token_indexes_.push_back(node_token_index);
+    ++bucket_starts_[get_bucket_index(last_token) + 1];
+  };
+  for (size_t index = 0; index < node_tokens_.size(); ++index) {
+    const Token token = node_tokens_[index].first;
+    const Token group_end = grouping_ == TokenGrouping::ungrouped ? token : get_group_end(token);
+    if (grouping_ == TokenGrouping::grouped) {
+      if (tokens_.empty() || tokens_.back() != group_end) add_range(group_end, index);
+      continue;
+    }
+    add_range(token, index);
+    // Vacant tokens at the end of a group move out of the next range.
+    const bool is_last = index + 1 == node_tokens_.size();
+    if (token != group_end && (is_last || node_tokens_[index + 1].first > group_end)) {
+      add_range(group_end, is_last ? 0 : index + 1);
+    }
   }
+  std::inclusive_scan(bucket_starts_.begin(), bucket_starts_.end(), bucket_starts_.begin());
 }
 
 double TokenRing::get_range_fraction(size_t range_index) const {
@@ -146,6 +181,12 @@ ReplicaMap::ReplicaMap(std::shared_ptr<const TokenRing> ring, ReplicationSetting
   for (SubRing& sub_ring : sub_rings) {
     sub_ring.write_replicas(std::span(replicas_).subspan(offset), replica_count_);
     offset += sub_ring.get_replica_count();
+  }
+  if (!options_.groups_tokens) return;
+  const std::span<const Token> tokens = ring_->get_tokens();
+  for (size_t index = 1; index < tokens.size(); ++index) {
+    if (tokens[index] > get_group_end(tokens[index - 1])) continue;
+    std::ranges::copy(get_range_replicas(index - 1), replicas_.data() + index * replica_count_);
   }
 }
 

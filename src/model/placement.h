@@ -13,7 +13,8 @@
 #include "base/serialization.h"
 #include "model/token.h"
 
-// Maps tokens to replicas exactly as CQL drivers do. Used by the server and the client library.
+// Maps tokens to replicas as CQL drivers do, except as TokenGrouping describes. Used by the server
+// and the client library.
 namespace widecore {
 
 // A small, dense index of a node.
@@ -69,15 +70,33 @@ struct RingNode {
   std::vector<Token> tokens;  // A node without tokens is never a replica.
 };
 
-// The sorted tokens of all nodes. Range `i` is (tokens[i - 1], tokens[i]], and range 0 wraps.
+// The members of a replica group have the tokens t, t + 1 and t + 2. Drivers place t + 1 and t + 2
+// partly on the next group, which would make nodes without common data replicas of each other.
+// The values are stored in the metadata.
+enum class TokenGrouping : uint8_t {
+  ungrouped,   // The drivers' placement: each token of a node ends a range.
+  regrouping,  // Data is moving to `grouped`. The ring has the range ends of both placements.
+  grouped,     // One range ends at t + 2, and has the replicas that drivers compute for t.
+};
+
+// Divides the tokens into ranges. Range `i` is (tokens[i - 1], tokens[i]], and range 0 wraps.
 class TokenRing {
  public:
   // A node's id is its index in `nodes`.
-  explicit TokenRing(std::vector<RingNode> nodes);
+  explicit TokenRing(std::vector<RingNode> nodes,
+                     TokenGrouping grouping = TokenGrouping::ungrouped);
 
   std::span<const RingNode> get_nodes() const { return nodes_; }
+  TokenGrouping get_grouping() const { return grouping_; }
+  // The last token of each range, in ascending order.
   std::span<const Token> get_tokens() const { return tokens_; }
-  NodeId get_token_owner(size_t range_index) const { return owners_[range_index]; }
+  // The sorted tokens of all nodes, each with its owner.
+  std::span<const std::pair<Token, NodeId>> get_node_tokens() const { return node_tokens_; }
+  // The index in get_node_tokens() at which the search for the replicas of the range starts.
+  size_t get_node_token_index(size_t range_index) const { return node_token_indexes_[range_index]; }
+  NodeId get_token_owner(size_t range_index) const {
+    return node_tokens_[get_node_token_index(range_index)].second;
+  }
   // The fraction of the ring that the range covers.
   double get_range_fraction(size_t range_index) const;
 
@@ -98,10 +117,14 @@ class TokenRing {
   size_t get_bucket_index(Token token) const {
     return (static_cast<uint64_t>(token) + (uint64_t{1} << 63)) >> bucket_shift_;
   }
+  void sort_node_tokens();
+  void divide_into_ranges();
 
   std::vector<RingNode> nodes_;
+  TokenGrouping grouping_;
+  std::vector<std::pair<Token, NodeId>> node_tokens_;
   std::vector<Token> tokens_;
-  std::vector<NodeId> owners_;
+  std::vector<uint32_t> node_token_indexes_;  // By range.
   int bucket_shift_ = 0;
   // For each value of a token's high bits, the index of the first token at or above it.
   std::vector<uint32_t> bucket_starts_;
@@ -116,6 +139,8 @@ struct ReplicaMapOptions {
   // The placement to which ranges are moving, on the same ring. Writes need a quorum in both.
   std::shared_ptr<const ReplicaMap> next_placement;
   bool are_reads_joint = false;  // So do reads.
+  // On a ring with TokenGrouping::regrouping, selects the grouped placement.
+  bool groups_tokens = false;
 };
 
 // The precomputed replicas of every range of a ring.

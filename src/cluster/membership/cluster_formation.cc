@@ -298,20 +298,23 @@ MetadataState ClusterFormation::make_initial_state(NodeInfo local_node) const {
   std::vector<RingNode> ring_nodes = {{local_node.datacenter, local_node.rack}};
   allocate_tokens(ring_nodes, {options_.replica_groupings, options_.tokens_per_node});
   local_node.tokens = std::move(ring_nodes[0].tokens);
-  MetadataState state{.epoch = kFirstEpoch,
-                      .topology = std::make_shared<const Topology>(
-                          Topology{.epoch = kFirstEpoch,
-                                   .cluster_id = *identity_.cluster_id,
-                                   .cluster_name = options_.cluster_name,
-                                   .ignore_msb = options_.ignore_msb,
-                                   .tokens_per_node = options_.tokens_per_node,
-                                   .nodes = {std::move(local_node)},
-                                   .replica_groupings = options_.replica_groupings}),
-                      .schema = std::make_shared<const Schema>(
-                          Schema{.version = *identity_.cluster_id,
-                                 .type_history = std::make_shared<TypeHistory>(),
-                                 .feature_level = kLatestFeatureLevel}),
-                      .voters = {incarnation}};
+  MetadataState state{
+      .epoch = kFirstEpoch,
+      .topology = std::make_shared<const Topology>(
+          Topology{.epoch = kFirstEpoch,
+                   .cluster_id = *identity_.cluster_id,
+                   .cluster_name = options_.cluster_name,
+                   .ignore_msb = options_.ignore_msb,
+                   .tokens_per_node = options_.tokens_per_node,
+                   .nodes = {std::move(local_node)},
+                   .replica_groupings = options_.replica_groupings,
+                   .token_grouping = options_.replica_groupings == 0 ? TokenGrouping::ungrouped
+                                                                     : TokenGrouping::grouped}),
+      .schema =
+          std::make_shared<const Schema>(Schema{.version = *identity_.cluster_id,
+                                                .type_history = std::make_shared<TypeHistory>(),
+                                                .feature_level = kLatestFeatureLevel}),
+      .voters = {incarnation}};
   state.start_history();
   return state;
 }

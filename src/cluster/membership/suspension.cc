@@ -88,7 +88,7 @@ std::string_view find_reason_to_wait(const Topology& topology, const ReplicaMap&
 template <typename Visitor>
 Result<> visit_moving_ranges(const Topology& topology, const Schema& schema, Visitor visit_range) {
   if (!topology.is_moving_data() || topology.suspensions.empty()) return {};
-  const auto ring = std::make_shared<const TokenRing>(topology.list_ring_nodes());
+  const auto ring = topology.make_ring();
   for (const auto& [name, keyspace] : schema.keyspaces) {
     if (keyspace->tables.empty()) continue;
     const std::shared_ptr<const ReplicaMap> placement = topology.place_replicas(ring, *keyspace);

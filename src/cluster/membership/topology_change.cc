@@ -103,7 +103,7 @@ Result<> check_transition_is_safe(const Topology& topology, const Schema& schema
   if (std::ranges::none_of(topology.nodes, &NodeInfo::is_in_next_ring)) {
     return make_error(ErrorCode::invalid_argument, "the last node cannot leave the cluster");
   }
-  const auto ring = std::make_shared<const TokenRing>(topology.list_ring_nodes());
+  const auto ring = topology.make_ring();
   for (const auto& [name, keyspace] : schema.keyspaces) {
     if (keyspace->tables.empty()) continue;
     RETURN_IF_ERROR(
@@ -113,7 +113,9 @@ Result<> check_transition_is_safe(const Topology& topology, const Schema& schema
 }
 
 // Leaves only the nodes that `is_kept` in the ring. A leaving node still takes part in the cleanup.
-void start_cleanup(Topology& topology, bool (NodeInfo::*is_kept)() const) {
+void start_cleanup(Topology& topology, bool (NodeInfo::*is_kept)() const,
+                   TokenGrouping kept_grouping) {
+  if (topology.token_grouping == TokenGrouping::regrouping) topology.token_grouping = kept_grouping;
   for (NodeInfo& node : topology.nodes) {
     if ((node.*is_kept)()) {
       node.state = MemberState::normal;
@@ -155,7 +157,7 @@ Result<> apply_change(Topology& topology, MetadataVersion& version,
     transition.stage = TransitionStage::handover;
     transition.stage_epoch = topology.epoch;
   } else if (transition.stage == TransitionStage::handover) {
-    start_cleanup(topology, &NodeInfo::is_in_next_ring);
+    start_cleanup(topology, &NodeInfo::is_in_next_ring, TokenGrouping::grouped);
   } else {
     end_transition(topology);
   }
@@ -173,7 +175,7 @@ Result<> apply_change(Topology& topology, MetadataVersion& version,
                      apply_schema_change(*version.schema, AlterKeyspace{keyspace, settings}));
     version.schema = std::make_shared<const Schema>(std::move(schema));
   }
-  start_cleanup(topology, &NodeInfo::is_in_current_ring);
+  start_cleanup(topology, &NodeInfo::is_in_current_ring, TokenGrouping::ungrouped);
   return {};
 }
 
@@ -226,6 +228,24 @@ Result<> apply_change(Topology& topology, MetadataVersion& /*version*/,
   return {};
 }
 
+Result<> apply_change(Topology& topology, MetadataVersion& version, const GroupTokens& /*change*/) {
+  if (!is_feature_enabled(*version.schema, Feature::grouped_tokens) ||
+      topology.token_grouping != TokenGrouping::ungrouped) {
+    return make_error(ErrorCode::conflict,
+                      "tokens cannot be grouped with feature_level={} token_grouping={}",
+                      version.schema->feature_level, std::to_underlying(topology.token_grouping));
+  }
+  topology.token_grouping = TokenGrouping::regrouping;
+  return start_transition(topology);
+}
+
+std::optional<Epoch> find_required_topology_epoch(const TopologyChange& change) {
+  if (const auto* suspension = std::get_if<SuspendNodes>(&change))
+    return suspension->topology_epoch;
+  if (const auto* grouping = std::get_if<GroupTokens>(&change)) return grouping->topology_epoch;
+  return std::nullopt;
+}
+
 bool affects_placement(const TopologyChange& change) {
   return !std::holds_alternative<SuspendNodes>(change) &&
          !std::holds_alternative<ResumeNode>(change) &&
@@ -268,7 +288,7 @@ Result<std::shared_ptr<const Topology>> change_replication(const MetadataVersion
                                                            Epoch epoch) {
   if (keyspace.tables.empty() || keyspace.replication == settings) return current.topology;
   if (current.topology->transition) return refuse_replication_change(keyspace.name);
-  const auto ring = std::make_shared<const TokenRing>(current.topology->list_ring_nodes());
+  const auto ring = current.topology->make_ring();
   const ReplicaMap new_map(ring, settings);
   if (ReplicaMap(ring, keyspace.replication).has_same_replicas(new_map)) return current.topology;
   RETURN_IF_ERROR(check_settings_can_move_data(keyspace, new_map));
@@ -286,8 +306,7 @@ Result<> check_class_change(const Topology& topology, const KeyspaceSchema& keys
   const bool is_simple = settings.strategy == ReplicationStrategy::simple;
   const ReplicationSettings& simple = is_simple ? settings : keyspace.replication;
   const ReplicationSettings& by_datacenter = is_simple ? keyspace.replication : settings;
-  const ReplicaMap placement(std::make_shared<const TokenRing>(topology.list_ring_nodes()),
-                             settings);
+  const ReplicaMap placement(topology.make_ring(), settings);
   // Every range has the same number of replicas in each datacenter.
   const std::span<const NodeId> replicas = placement.get_range_replicas(0);
   for (const NodeId id : replicas) {
@@ -327,7 +346,7 @@ Result<> add_operation(Topology& topology, MetadataVersion& version, const Alter
            .second) {
     return refuse_replication_change(change.keyspace);
   }
-  const auto ring = std::make_shared<const TokenRing>(topology.list_ring_nodes());
+  const auto ring = topology.make_ring();
   return check_settings_can_move_data(
       *old_keyspace, *topology.place_replicas(ring, *keyspace)->get_next_placement());
 }
@@ -351,11 +370,9 @@ bool has_tables(const Schema& schema) {
 
 Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
                                               const TopologyChange& change, Epoch epoch) {
-  if (const auto* suspension = std::get_if<SuspendNodes>(&change);
-      suspension && suspension->topology_epoch &&
-      suspension->topology_epoch != current.topology->epoch) {
-    return make_error(ErrorCode::conflict, "the topology of epoch {} is outdated",
-                      *suspension->topology_epoch);
+  if (const std::optional<Epoch> required_epoch = find_required_topology_epoch(change);
+      required_epoch && required_epoch != current.topology->epoch) {
+    return make_error(ErrorCode::conflict, "the topology of epoch {} is outdated", *required_epoch);
   }
   const std::shared_ptr<Topology> topology =
       copy_topology(current, epoch, affects_placement(change));

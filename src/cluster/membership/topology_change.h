@@ -75,10 +75,17 @@ struct RecordMachineFingerprint {
   WIDECORE_FIELDS(node, fingerprint)
 };
 
+// Starts the transition from TokenGrouping::ungrouped to TokenGrouping::grouped.
+struct GroupTokens {
+  Epoch topology_epoch = 0;  // The Topology::epoch at which the proposer found all nodes up.
+  WIDECORE_FIELDS(topology_epoch)
+};
+
 // The index is stored in the metadata log: append new alternatives at the end.
-using TopologyChange = std::variant<DecommissionNode, RemoveNodes, AdvanceTransition,
-                                    CancelTransition, SuspendNodes, ResumeNode, ChangeCoreCount,
-                                    ExtendTransition, RecordAddressClaim, RecordMachineFingerprint>;
+using TopologyChange =
+    std::variant<DecommissionNode, RemoveNodes, AdvanceTransition, CancelTransition, SuspendNodes,
+                 ResumeNode, ChangeCoreCount, ExtendTransition, RecordAddressClaim,
+                 RecordMachineFingerprint, GroupTokens>;
 
 // The schema and the topology after a change.
 struct MetadataVersion {

@@ -359,7 +359,7 @@ Task<Result<>> SchemaBarrier::wait_for_all_replicas(PendingSchemaChange pending_
 Task<SchemaBarrier::Placements> SchemaBarrier::compute_placements(
     const PendingSchemaChange& pending_change) const {
   Placements placements{replica_.get_state().topology};
-  const auto ring = std::make_shared<const TokenRing>(placements.topology->list_ring_nodes());
+  const auto ring = placements.topology->make_ring();
   for (const ReplicationSettings& settings : pending_change.placements) {
     co_await yield_if_needed();
     placements.replica_maps.push_back(

@@ -97,10 +97,8 @@ void allocate_group_tokens(std::span<RingNode> nodes, std::span<const NodeId> me
 }
 
 std::set<NodeId> list_peers(const ReplicaMap& replica_map, NodeId node) {
-  constexpr double kMaxGapFraction = kGroupSize * 0x1p-64;
   std::set<NodeId> peers;
   for (const size_t index : replica_map.list_node_ranges(node)) {
-    if (replica_map.get_ring().get_range_fraction(index) <= kMaxGapFraction) continue;
     const std::span<const NodeId> replicas = replica_map.get_range_replicas(index);
     peers.insert(replicas.begin(), replicas.end());
   }

@@ -14,8 +14,7 @@ namespace widecore::cluster {
 void allocate_group_tokens(std::span<RingNode> nodes, std::span<const NodeId> member_ids,
                            uint32_t grouping_count);
 
-// The other replicas of the ranges of `node`. It ignores the ranges between the adjacent tokens of
-// a group, which have other replicas but practically no keys.
+// The other replicas of the ranges of `node`.
 std::set<NodeId> list_peers(const ReplicaMap& replica_map, NodeId node);
 
 }  // namespace widecore::cluster

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "cluster/tokens/group_tokens.h"
+#include "model/group_tokens.h"
 
 namespace widecore::cluster {
 

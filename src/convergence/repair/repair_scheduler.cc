@@ -50,15 +50,16 @@ bool is_replica_of_scope(const cluster::ClusterMetadata& metadata, const RepairS
 
 std::vector<TokenSpan> list_owned_spans(const cluster::ClusterMetadata& metadata) {
   const TokenRing& ring = metadata.get_ring();
+  const std::span<const Token> tokens = ring.get_tokens();
   std::vector<TokenSpan> spans;
-  for (const Token token : metadata.get_local_node().tokens) {
-    const size_t index = ring.find_range_index(token);
-    if (index != 0) {
-      spans.push_back({ring.get_tokens()[index - 1] + 1, token});
-      continue;
+  for (size_t index = 0; index < tokens.size(); ++index) {
+    if (ring.get_token_owner(index) != metadata.get_local_node_id()) continue;
+    if (index == 0) {
+      spans.push_back({kMinToken, tokens[0]});
+      if (tokens.back() != kMaxToken) spans.push_back({tokens.back() + 1});
+    } else if (tokens[index - 1] != tokens[index]) {
+      spans.push_back({tokens[index - 1] + 1, tokens[index]});
     }
-    spans.push_back({kMinToken, token});
-    if (ring.get_tokens().back() != kMaxToken) spans.push_back({ring.get_tokens().back() + 1});
   }
   return spans;
 }

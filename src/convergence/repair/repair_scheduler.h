@@ -34,7 +34,7 @@ struct RingRepairRequest {
       report_progress;
 };
 
-// The ring ranges that end at one of the local node's tokens. One that wraps around is two spans.
+// The ring ranges whose token owner is the local node. One that wraps around is two spans.
 std::vector<TokenSpan> list_owned_spans(const cluster::ClusterMetadata& metadata);
 
 // Repairs ring ranges on all cores and for all keyspaces: automatically those that end at one of

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "cluster/cluster_service.h"
-#include "cluster/tokens/group_tokens.h"
 #include "convergence/repair/partition_receiver.h"
 #include "convergence/repair/slice_synchronizer.h"
 
@@ -46,10 +45,7 @@ Task<Result<RepairSummary>> synchronize_table(RepairContext& context, PartitionC
                                               std::span<const NodeId> peers, SliceJob job) {
   RepairSummary summary;
   for (const StripeSlice& slice : list_local_slices(metadata, peers)) {
-    if (cluster::is_group_gap(job.span.first, job.span.last) &&
-        !slice.contains_token(job.span.first) && !slice.contains_token(job.span.last)) {
-      continue;
-    }
+    if (job.span.first == job.span.last && !slice.contains_token(job.span.first)) continue;
     job.slice = slice;
     job.peers.clear();
     for (const NodeId peer : peers) {

@@ -1,19 +1,8 @@
 #include "convergence/repair/repair_types.h"
 
-#include "cluster/tokens/group_tokens.h"
 #include "model/schema.h"
 
 namespace widecore::convergence {
-namespace {
-
-bool have_same_replicas(const ReplicaMap& replica_map, Token left, Token right) {
-  const ReplicaMap* next = replica_map.get_next_placement();
-  return std::ranges::is_permutation(replica_map.get_replicas(left),
-                                     replica_map.get_replicas(right)) &&
-         (next == nullptr || have_same_replicas(*next, left, right));
-}
-
-}  // namespace
 
 std::vector<TableId> RepairScope::select_tables(const KeyspaceSchema& keyspace) const {
   std::vector<TableId> selected;
@@ -51,14 +40,7 @@ std::vector<TokenSpan> split_at_node_ranges(TokenSpan span, const ReplicaMap& re
   std::vector<TokenSpan> parts;
   const auto add_part = [&](TokenSpan range) {
     const TokenSpan part = span.intersect_with(range);
-    if (part.is_empty()) return;
-    if (!parts.empty() && parts.back().last + 1 == part.first &&
-        cluster::is_group_gap(part.first, part.last) &&
-        have_same_replicas(replica_map, parts.back().last, part.first)) {
-      parts.back().last = part.last;
-    } else {
-      parts.push_back(part);
-    }
+    if (!part.is_empty()) parts.push_back(part);
   };
   for (const size_t index : indexes) {
     add_part({index == 0 ? kMinToken : tokens[index - 1] + 1, tokens[index]});

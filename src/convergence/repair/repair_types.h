@@ -82,7 +82,6 @@ struct RepairSummary {
 // Returns the parts of `span` that each lie in one range of the ring, in order.
 std::vector<TokenSpan> split_at_ring_ranges(TokenSpan span, const TokenRing& ring);
 // Those results of split_at_ring_ranges() that `node` replicates, now or in the next placement.
-// A range between the tokens of a replica group extends the one before if it has the same replicas.
 std::vector<TokenSpan> split_at_node_ranges(TokenSpan span, const ReplicaMap& replica_map,
                                             NodeId node);
 

@@ -4,6 +4,7 @@
 #include "cluster/membership/start_progress.h"
 #include "cluster/membership/suspension.h"
 #include "cluster/messages.h"
+#include "cluster/tokens/token_regrouping.h"
 #include "cluster/transport.h"
 
 namespace widecore::convergence {
@@ -93,6 +94,7 @@ Task<Result<>> TopologyService::join_ring() {
     if (!co_await metadata_changed_.wait_until(deadline)) break;
   }
   suspensions_.start();
+  spawn(SchedulingClass::system, cluster::run_token_regrouping_loop(context_.get_cluster()));
   if (context_.get_metadata()->get_local_node().is_participant()) co_return Result<>();
   co_return make_error(ErrorCode::invalid_configuration,
                        "this node has been removed from the cluster; to add it again, start it "

@@ -29,12 +29,12 @@ void start_table_row(SystemRowWriter& writer, const TableSchema& table) {
   writer.set_value("table_name", table.name);
 }
 
-// The ranges whose first replica in this datacenter is this node. A range of one token is omitted:
-// it would count a whole block, from which clients extrapolate.
+// The ranges whose first replica in this datacenter is this node, with the bounds that drivers see.
+// A range of one token is omitted: it would count a whole block, from which clients extrapolate.
 std::vector<TokenSpan> list_primary_spans(const cluster::ClusterMetadata& metadata,
                                           const ReplicaMap& replica_map) {
   const cluster::NodeInfo& local_node = metadata.get_local_node();
-  const std::span<const Token> tokens = replica_map.get_ring().get_tokens();
+  const auto tokens = replica_map.get_ring().get_node_tokens();
   std::vector<TokenSpan> spans;
   const auto add_range = [&](Token start, Token end) {
     if (start < end && start + 1 != end) spans.push_back({start + 1, end});
@@ -45,8 +45,11 @@ std::vector<TokenSpan> list_primary_spans(const cluster::ClusterMetadata& metada
       return metadata.get_node(id).datacenter == local_node.datacenter;
     });
     if (primary == replicas.end() || *primary != local_node.id) continue;
-    add_range(range == 0 ? kMinToken : tokens[range - 1], tokens[range]);
-    if (range == 0) add_range(tokens.back(), kMaxToken);
+    const size_t index = replica_map.get_ring().get_node_token_index(range);
+    // While tokens are regrouped, a range of vacant tokens has the node token of the next range.
+    if (replica_map.get_ring().find_range_index(tokens[index].first) != range) continue;
+    add_range(index == 0 ? kMinToken : tokens[index - 1].first, tokens[index].first);
+    if (index == 0) add_range(tokens.back().first, kMaxToken);
   }
   return spans;
 }

@@ -5,6 +5,7 @@
 #include "cluster/cluster_service.h"
 #include "cluster/membership/start_progress.h"
 #include "cluster/tokens/replica_groups.h"
+#include "cluster/tokens/token_regrouping.h"
 #include "convergence/recovery/recovery_service.h"
 #include "convergence/topology/topology_service.h"
 #include "runtime/cross_core.h"
@@ -105,6 +106,7 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   status["is_safe_to_stop"] = health.stop_hazards.empty();
   status["stop_hazards"] = health.stop_hazards;
   status["cluster_id"] = format_uuid(cluster.get_metadata()->get_topology().cluster_id);
+  status["token_regrouping"] = cluster::describe_token_regrouping(cluster);
   status["peer_count"] = count_peers(*cluster.get_metadata());
   status["storage"] = co_await describe_storage(node);
   status["nodes"] = co_await describe_members(cluster);
@@ -131,6 +133,9 @@ std::string format_status(const Json& status) {
   if (status.contains("cluster_id")) summary.push_back({"Cluster id", status.at("cluster_id")});
   if (!status.value("topology_change", "").empty()) {
     summary.push_back({"Topology", status.at("topology_change")});
+  }
+  if (!status.value("token_regrouping", "").empty()) {
+    summary.push_back({"Regrouping", status.at("token_regrouping")});
   }
   if (!status.value("start_wait_reason", "").empty()) {
     summary.push_back({"Start", status.at("start_wait_reason")});

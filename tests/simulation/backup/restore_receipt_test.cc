@@ -188,7 +188,13 @@ TEST_F(TwoReplicaReceiptTest, PendingLossOfAllReplicasInvalidatesARestore) {
 // A known issue: a source that has not verified its disk reports a total loss.
 TEST_F(TwoReplicaReceiptTest, KnownIssueRebuildFromUnverifiedReplicasInvalidatesARestore) {
   for (const size_t index : {0, 2, 3, 4}) cluster_.get_machine(index).cut_power();
-  wipe_disks({1});
+  // Node 1 starts its rebuild while these two wait for each other's verification.
+  simulation_.partition_machines(cluster_.get_machine(2), cluster_.get_machine(3));
+  cluster_.get_machine(1).cut_power();
+  cluster_.get_machine(1).get_disk().wipe_contents();
+  cluster_.start_all_nodes();
+  simulation_.run_for(30s);
+  simulation_.heal_network();
   for (const size_t index : cluster_.list_active_nodes()) start_node(index);
   ASSERT_EQ(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
   const std::string error = get_command_error(0, "check-restore");

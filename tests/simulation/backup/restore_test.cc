@@ -474,7 +474,10 @@ TEST_F(DeadWitnessRestoreTest, RemovalOfTheWitnessLeavesTheSnapshotIntact) {
 // Node 3 cannot verify the ranges of another keyspace that it shares only with node 4.
 class UnverifiedKeyspaceRestoreTest : public DeadWitnessRestoreTest {
  protected:
-  using DeadWitnessRestoreTest::DeadWitnessRestoreTest;
+  explicit UnverifiedKeyspaceRestoreTest(int replication_factor = 3)
+      : DeadWitnessRestoreTest(replication_factor) {
+    settings_.replica_groupings = 0;  // With groups, the two nodes share no range of two replicas.
+  }
 
   void create_tables() override {
     create_table(100);

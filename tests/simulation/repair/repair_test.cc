@@ -300,9 +300,14 @@ TEST_F(RepairTest, AutomaticRepairConvergesAndResumesAfterRestart) {
     simulation_.run_for(130s);
     repair_count += count_repairs(0);
   }
-  const size_t token_count = get_metadata()->get_local_node().tokens.size();
-  EXPECT_GE(repair_count, token_count * 0.8);
-  EXPECT_LE(repair_count, token_count * 2 + 2);
+  const auto metadata = get_metadata();
+  size_t range_count = 0;
+  for (size_t index = 0; index < metadata->get_ring().get_tokens().size(); ++index) {
+    range_count += metadata->get_ring().get_token_owner(index) == metadata->get_local_node_id();
+  }
+  ASSERT_GT(range_count, 0);
+  EXPECT_GE(repair_count, range_count * 0.8);
+  EXPECT_LE(repair_count, range_count * 2 + 2);
 }
 
 }  // namespace

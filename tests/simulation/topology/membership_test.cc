@@ -90,6 +90,7 @@ TEST_F(MembershipTest, NodeThatWasDownCopiesTheRangesThatItGained) {
 }
 
 TEST_F(MembershipTest, DecommissionDoesNotLeaveARangeOnOneOfTwoReplicas) {
+  configuration_.replica_groupings = 0;  // With groups, node 3 gains no range from node 4.
   replication_.replication_factor = 2;
   start_with_data(5);
   const cluster::DecommissionNode decommission{get_node_id(4)};

@@ -150,8 +150,17 @@ TEST_F(ResumptionTest, DiscardDoesNotReportTheWaitReasonOfAnEarlierRound) {
   EXPECT_LT(durations.with_wait_reason, durations.total / 2);
 }
 
+// The ring has about as many ranges as that of a large cluster.
+class UngroupedResumptionTest : public ResumptionTest {
+ protected:
+  UngroupedResumptionTest() {
+    configuration_.replica_groupings = 0;
+    configuration_.tokens_per_node = 32;
+  }
+};
+
 // Known issue: the spans are discarded one at a time. Without writes, the recovery takes 9 s.
-TEST_F(ResumptionTest, KnownIssueWritesSlowTheRecovery) {
+TEST_F(UngroupedResumptionTest, KnownIssueWritesSlowTheRecovery) {
   ASSERT_NO_FATAL_FAILURE(decommission_during_suspension());
   ASSERT_NO_FATAL_FAILURE(resume_with_slow_disk());
   const Duration recovery_time = measure_recovery_under_writes().total;

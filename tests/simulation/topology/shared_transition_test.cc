@@ -35,9 +35,8 @@ TEST_F(SharedTransitionTest, PlacementsOfTwoClassesRefuseEachQuorum) {
   start_datacenters(2, 2, make_settings(2, 2));
   cluster::Topology topology = get_topology();
   topology.transition.emplace().old_replication["ks"] = {.replication_factor = 2};
-  const auto map =
-      topology.place_replicas(std::make_shared<const TokenRing>(topology.list_ring_nodes()),
-                              *get_metadata()->get_schema().find_keyspace("ks"));
+  const auto map = topology.place_replicas(topology.make_ring(),
+                                           *get_metadata()->get_schema().find_keyspace("ks"));
   const std::string partition = make_partition(0, 1);
   const Result<> outcome = run_on_node(0, 0, [&](server::CoreServices& node) {
     return node.coordinator->write(*map, {{table_id_, compute_token("0"), "0"}, partition},

@@ -30,7 +30,7 @@ TEST(FormationTest, SingleNodeFoundsClusterWithoutSeeds) {
   MetadataCluster cluster(1, 1);
   cluster.nodes[0].options.seeds.clear();
   ASSERT_TRUE(cluster.start_all_nodes());
-  EXPECT_EQ(cluster.nodes[0].get_metadata().get_ring().get_tokens().size(), 30);
+  EXPECT_EQ(cluster.nodes[0].get_metadata().get_ring().get_node_tokens().size(), 30);
   EXPECT_OK(cluster.change_schema(cluster.nodes[0], make_keyspace("first")));
 }
 

@@ -32,7 +32,7 @@ Nodes form_cluster(size_t node_count, size_t rack_count, uint32_t grouping_count
 }
 
 ReplicaMap place_replicas(const Nodes& nodes, uint32_t factor, const char* datacenter = "east") {
-  return {std::make_shared<const TokenRing>(nodes),
+  return {std::make_shared<const TokenRing>(nodes, TokenGrouping::grouped),
           {ReplicationStrategy::network_topology, 0, {{datacenter, factor}}}};
 }
 

@@ -7,7 +7,7 @@
 
 #include "model/placement.h"
 
-namespace widecore::cluster {
+namespace widecore {
 
 constexpr uint32_t kGroupSize = 3;
 
@@ -34,16 +34,14 @@ struct GroupToken {
   uint32_t member_index = 0;
 };
 
-// Whether the tokens `first` to `last` are as few as those between the tokens of one GroupRange.
-constexpr bool is_group_gap(Token first, Token last) {
-  return static_cast<uint64_t>(last) - static_cast<uint64_t>(first) < kGroupSize - 1;
-}
-
 // Returns nullopt unless GroupRange::get_token() can return `token`.
 std::optional<GroupToken> decode_group_token(Token token);
+// Returns the last token of the GroupRange that has `token`, also if that one is vacant. Any other
+// token is returned unchanged.
+Token get_group_end(Token token);
 // Rounds `token` down to a GroupRange::position.
 uint64_t get_range_position(uint64_t token);
 // Returns the nearest GroupRange::position at or before `token` that is not in `used_positions`.
 uint64_t find_unused_position(uint64_t token, const std::set<uint64_t>& used_positions);
 
-}  // namespace widecore::cluster
+}  // namespace widecore

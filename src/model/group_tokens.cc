@@ -1,8 +1,8 @@
-#include "cluster/tokens/group_tokens.h"
+#include "model/group_tokens.h"
 
 #include <algorithm>
 
-namespace widecore::cluster {
+namespace widecore {
 namespace {
 
 // From the low bits: the token's offset in its range, the permutation, the group id, the marker.
@@ -45,4 +45,9 @@ std::optional<GroupToken> decode_group_token(Token token) {
                     kPermutations[permutation_index][offset]};
 }
 
-}  // namespace widecore::cluster
+Token get_group_end(Token token) {
+  if (!decode_group_token(token)) return token;
+  return token + static_cast<Token>(kGroupSize - 1 - extract_bits(token, 0, kPermutationShift));
+}
+
+}  // namespace widecore
