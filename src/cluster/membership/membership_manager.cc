@@ -74,6 +74,7 @@ AdmissionCommand plan_admission(const Topology& topology, std::vector<JoinReques
       predecessor = find_replaced_node(topology, request);
       if (predecessor != nullptr) {
         command.replaced_nodes.push_back(predecessor->id);
+        // The successor of a leaving node gets new tokens: a joining node may have taken the old.
         std::swap(ring_nodes[predecessor->id].tokens, ring_nodes[node.id].tokens);
       }
     } else {
@@ -163,7 +164,7 @@ Result<> MembershipManager::check_admissible(const JoinRequest& request,
   if (!request.replaced_address) return {};
   const NodeInfo* replaced = find_replaced_node(*state.topology, request);
   if (replaced == nullptr) return refuse_node("the node to replace is not a member");
-  if (!replaced->is_in_next_ring()) return refuse_node("the node to replace is leaving the ring");
+  if (!replaced->is_participant()) return refuse_node("the node to replace is being removed");
   if (failure_detector_.is_node_up(replaced->id)) return refuse_node("the node to replace is up");
   if (replaced->datacenter != node.datacenter || replaced->rack != node.rack) {
     return refuse_node("the node to replace is in another datacenter or rack");
