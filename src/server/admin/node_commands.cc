@@ -39,6 +39,7 @@ Task<Json> describe_members(cluster::ClusterService& cluster) {
                        {"ring_state", kRingStateNames[std::to_underlying(node.state)]},
                        {"is_up", cluster.is_node_up(node.id)},
                        {"is_serving", cluster.get_liveness(node.id) == Liveness::serving},
+                       {"is_suspended", metadata->get_topology().suspensions.contains(node.id)},
                        {"metadata_role", consensus.leader == node.id ? "leader"
                                          : is_voter                  ? "voter"
                                                                      : "follower"}});
@@ -164,7 +165,8 @@ std::string format_status(const Json& status) {
   std::vector<std::vector<std::string>> members = {
       {"ADDRESS", "STATUS", "RING", "DATACENTER", "RACK", "CORES", "METADATA", "HOST ID"}};
   for (const Json& node : status.at("nodes")) {
-    const char* liveness = node.at("is_serving") ? "up" : node.at("is_up") ? "starting" : "DOWN";
+    std::string liveness = node.at("is_serving") ? "up" : node.at("is_up") ? "starting" : "DOWN";
+    if (node.value("is_suspended", false)) liveness += ", suspended";
     members.push_back({node.at("address"), liveness, node.at("ring_state"), node.at("datacenter"),
                        node.at("rack"), node.at("core_count").dump(), node.at("metadata_role"),
                        node.at("host_id")});
