@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/logging.h"
+#include "cli/bench/cpu_times.h"
 #include "cli/bench/timeline.h"
 #include "runtime/cross_core.h"
 
@@ -115,10 +116,22 @@ Task<> Benchmark::wait_for_compaction() {
   }
 }
 
-Task<> Benchmark::log_traffic_progress(MonotonicTime start_time, uint32_t duration_seconds) {
-  const uint32_t interval_seconds = duration_seconds > 30 ? 10 : 2;
-  for (uint32_t end = interval_seconds; end < duration_seconds; end += interval_seconds) {
-    co_await sleep_until(start_time + std::chrono::seconds(end) + kStartDelay);
+// An operation that is still in flight kStartDelay after its interval counts only in the run.
+Task<> Benchmark::record_intervals(const TrafficPhase& phase, RunResult& run) {
+  const uint32_t interval_seconds = phase.duration_seconds > 30 ? 10 : 2;
+  CpuTimes cpu_times = read_cpu_times();
+  for (uint32_t end = interval_seconds; end <= phase.duration_seconds; end += interval_seconds) {
+    const MonotonicTime end_time = phase.start_time + std::chrono::seconds(end);
+    co_await sleep_until(end_time);
+    const CpuTimes previous_cpu_times = std::exchange(cpu_times, read_cpu_times());
+    RunInterval interval{.end_second = end,
+                         .duration_seconds = interval_seconds,
+                         .steal_fraction = compute_steal_fraction(previous_cpu_times, cpu_times),
+                         .metrics_before = run.intervals.empty()
+                                               ? run.metrics_before
+                                               : run.intervals.back().metrics_after};
+    if (run.metrics_before) interval.metrics_after = co_await fetch_metrics();
+    co_await sleep_until(end_time + kStartDelay);
     const auto counts = co_await run_on_all_cores([&] {
       SecondCounts sum;
       const auto& seconds = generators_[get_core_id()]->get_statistics().seconds;
@@ -126,11 +139,9 @@ Task<> Benchmark::log_traffic_progress(MonotonicTime start_time, uint32_t durati
         sum.add_counts(seconds[index]);
       return sum;
     });
-    SecondCounts totals;
-    for (const SecondCounts& count : counts) totals.add_counts(count);
-    log_info("{:4} s: {} reads/s, {} writes/s, {:.2f}% of reads late, {} errors", end,
-             totals.read_count / interval_seconds, totals.write_count / interval_seconds,
-             totals.get_late_read_fraction() * 100, totals.error_count);
+    for (const SecondCounts& count : counts) interval.totals.add_counts(count);
+    log_info("{}", format_interval(interval));
+    run.intervals.push_back(std::move(interval));
   }
 }
 
@@ -143,9 +154,11 @@ Task<RunResult> Benchmark::run_traffic(double rate, uint32_t duration_seconds, b
   const TrafficPhase phase{rate / get_core_count(),
                            (options_.concurrency + get_core_count() - 1) / get_core_count(),
                            get_monotonic_time() + kStartDelay, duration_seconds, run.seed};
+  const CpuTimes initial_cpu_times = read_cpu_times();
   WaitGroup progress;
-  if (logs_progress) progress.spawn(log_traffic_progress(phase.start_time, duration_seconds));
+  if (logs_progress) progress.spawn(record_intervals(phase, run));
   co_await run_on_all_cores([&] { return generators_[get_core_id()]->run_traffic(phase); });
+  run.steal_fraction = compute_steal_fraction(initial_cpu_times, read_cpu_times());
   co_await progress.wait();
   run.metrics_after = co_await fetch_metrics();
   for (const auto& generator : generators_) run.statistics.merge_from(generator->get_statistics());

@@ -27,7 +27,7 @@ class Benchmark {
   Task<Result<>> load_users(UserId first_user, UserId end_user);
   Task<std::optional<ServerMetrics>> fetch_metrics();
   Task<> wait_for_compaction();
-  Task<> log_traffic_progress(MonotonicTime start_time, uint32_t duration_seconds);
+  Task<> record_intervals(const TrafficPhase& phase, RunResult& run);
   Task<RunResult> run_traffic(double rate, uint32_t duration_seconds, bool logs_progress);
   Task<bool> run_search_step(double rate);
   Task<double> search_rate();

@@ -11,6 +11,8 @@ using Json = nlohmann::ordered_json;
 constexpr double kMaxLateFraction = 0.01;
 // Above this p99 send delay the generator takes a notable part of the latency budget.
 constexpr double kMaxSendDelayMs = 0.5;
+// Above this steal time even a healthy cluster is late.
+constexpr double kMaxStealFraction = 0.005;
 // Replicas confirm records periodically, so some seconds of writes are always pending.
 constexpr double kPendingWriteSeconds = 3;
 constexpr double kMinPendingRecordGrowth = 10000;
@@ -46,23 +48,38 @@ double compute_generator_utilization(const RunStatistics& statistics) {
 struct ServerCost {
   double cpu_us_per_operation;
   double disk_reads_per_lookup;
+  double cache_misses_per_lookup;
   double sends_per_operation;
   double receives_per_operation;
 };
 
-std::optional<ServerCost> compute_server_cost(const RunResult& run) {
-  if (!run.metrics_before || !run.metrics_after) return std::nullopt;
-  const SecondCounts totals = run.statistics.compute_totals();
+std::optional<ServerCost> compute_server_cost(const SecondCounts& totals,
+                                              const std::optional<ServerMetrics>& before,
+                                              const std::optional<ServerMetrics>& after) {
+  if (!before || !after) return std::nullopt;
   const auto get_increase = [&](double ServerMetrics::* metric) {
-    return (*run.metrics_after).*metric - (*run.metrics_before).*metric;
+    return (*after).*metric - (*before).*metric;
   };
   const double operation_count =
       std::max<uint64_t>(totals.read_count + totals.write_count - totals.error_count, 1);
+  const double lookup_count = std::max<uint64_t>(totals.read_count, 1);
   return ServerCost{get_increase(&ServerMetrics::busy_seconds) * 1e6 / operation_count,
-                    get_increase(&ServerMetrics::lookup_disk_read_count) /
-                        std::max<uint64_t>(totals.read_count, 1),
+                    get_increase(&ServerMetrics::lookup_disk_read_count) / lookup_count,
+                    get_increase(&ServerMetrics::cache_miss_count) / lookup_count,
                     get_increase(&ServerMetrics::send_count) / operation_count,
                     get_increase(&ServerMetrics::receive_count) / operation_count};
+}
+
+double compute_compaction_rate(const RunInterval& interval) {
+  const auto sum_bytes = [](const ServerMetrics& metrics) {
+    double total_bytes = 0;
+    for (const auto& [cause, bytes] : metrics.written_bytes_by_cause) {
+      if (cause.starts_with("compaction_")) total_bytes += bytes;
+    }
+    return total_bytes;
+  };
+  return (sum_bytes(*interval.metrics_after) - sum_bytes(*interval.metrics_before)) /
+         interval.duration_seconds;
 }
 
 struct WriteCost {
@@ -100,6 +117,22 @@ Json describe_latency(const Histogram& histogram) {
           {"max", get_quantile_ms(histogram, 1)}};
 }
 
+Json describe_interval(const RunInterval& interval) {
+  Json json = {{"end_second", interval.end_second},
+               {"late_read_fraction", interval.totals.get_late_read_fraction()},
+               {"errors", interval.totals.error_count},
+               {"steal_fraction", interval.steal_fraction}};
+  if (const auto cost =
+          compute_server_cost(interval.totals, interval.metrics_before, interval.metrics_after)) {
+    json["cpu_us_per_operation"] = cost->cpu_us_per_operation;
+    json["cache_misses_per_lookup"] = cost->cache_misses_per_lookup;
+    json["disk_reads_per_lookup"] = cost->disk_reads_per_lookup;
+    json["compaction_bytes_per_second"] = compute_compaction_rate(interval);
+    json["backlog_bytes"] = interval.metrics_after->backlog_bytes;
+  }
+  return json;
+}
+
 Json describe_run(const RunResult& run) {
   const RunStatistics& statistics = run.statistics;
   const SecondCounts totals = statistics.compute_totals();
@@ -115,6 +148,7 @@ Json describe_run(const RunResult& run) {
                {"generator_limited", is_generator_limited(run)},
                {"generator_cpu_us_per_operation", compute_generator_cpu_us(statistics)},
                {"generator_utilization", compute_generator_utilization(statistics)},
+               {"steal_fraction", run.steal_fraction},
                {"growing_backlog", run.find_growing_backlog()},
                {"late_read_fraction", totals.get_late_read_fraction()},
                {"worst_second_late_read_fraction", get_worst_second_late_fraction(statistics)},
@@ -123,7 +157,7 @@ Json describe_run(const RunResult& run) {
   for (const auto& [code, count] : statistics.error_counts) {
     json["errors"][std::string(get_error_code_name(code))] = count;
   }
-  if (const auto cost = compute_server_cost(run)) {
+  if (const auto cost = compute_server_cost(totals, run.metrics_before, run.metrics_after)) {
     json["rate_per_core"] = run.rate / run.metrics_after->core_count;
     json["cpu_us_per_operation"] = cost->cpu_us_per_operation;
     json["disk_reads_per_lookup"] = cost->disk_reads_per_lookup;
@@ -142,6 +176,9 @@ Json describe_run(const RunResult& run) {
   for (const SecondCounts& second : statistics.seconds) {
     json["late_read_fraction_by_second"].push_back(
         std::round(second.get_late_read_fraction() * 1e4) / 1e4);
+  }
+  for (const RunInterval& interval : run.intervals) {
+    json["intervals"].push_back(describe_interval(interval));
   }
   return json;
 }
@@ -170,6 +207,24 @@ bool RunResult::has_passed() const {
          totals.get_late_write_fraction() <= kMaxLateFraction;
 }
 
+std::string format_interval(const RunInterval& interval) {
+  const SecondCounts& totals = interval.totals;
+  std::string text = fmt::format(
+      "{:4} s: {} reads/s, {} writes/s, {:.2f}% of reads late, {} errors, {:.2f}% steal",
+      interval.end_second, totals.read_count / interval.duration_seconds,
+      totals.write_count / interval.duration_seconds, totals.get_late_read_fraction() * 100,
+      totals.error_count, interval.steal_fraction * 100);
+  if (const auto cost =
+          compute_server_cost(totals, interval.metrics_before, interval.metrics_after)) {
+    text += fmt::format(
+        ", {:.1f} us CPU/op, {:.2f} misses and {:.2f} disk reads/lookup, compaction {:.0f} MB/s, "
+        "backlog {:.0f} MB",
+        cost->cpu_us_per_operation, cost->cache_misses_per_lookup, cost->disk_reads_per_lookup,
+        compute_compaction_rate(interval) / 1e6, interval.metrics_after->backlog_bytes / 1e6);
+  }
+  return text;
+}
+
 std::string format_run(const RunResult& run) {
   const RunStatistics& statistics = run.statistics;
   const SecondCounts totals = statistics.compute_totals();
@@ -186,7 +241,7 @@ std::string format_run(const RunResult& run) {
   text += fmt::format(" write p99 {:.2f} ms, {} errors, {} wrong answers",
                       get_quantile_ms(statistics.write_latency, 0.99), totals.error_count,
                       statistics.wrong_answer_count);
-  if (const auto cost = compute_server_cost(run)) {
+  if (const auto cost = compute_server_cost(totals, run.metrics_before, run.metrics_after)) {
     text += fmt::format(
         ", {:.1f} us CPU/op, {:.2f} sends/op, {:.2f} receives/op, {:.2f} disk reads/lookup, "
         "backlog {:.0f} to {:.0f} MB, SSTables {:.0f} to {:.0f} MB",
@@ -201,6 +256,8 @@ std::string format_run(const RunResult& run) {
   }
   text += fmt::format(", generator {:.0f}% busy", compute_generator_utilization(statistics) * 100);
   if (is_generator_limited(run)) text += " and behind its schedule";
+  text += fmt::format(", {:.2f}% steal", run.steal_fraction * 100);
+  if (run.steal_fraction > kMaxStealFraction) text += " (too high for a latency verdict)";
   return text;
 }
 

@@ -10,6 +10,16 @@
 
 namespace widecore::cli::bench {
 
+// A part of a run. The intervals of a run are its time series.
+struct RunInterval {
+  uint32_t end_second = 0;
+  uint32_t duration_seconds = 0;
+  SecondCounts totals;
+  double steal_fraction = 0;
+  std::optional<ServerMetrics> metrics_before;
+  std::optional<ServerMetrics> metrics_after;
+};
+
 struct RunResult {
   double rate = 0;
   uint64_t seed = 0;
@@ -18,6 +28,8 @@ struct RunResult {
   RunStatistics statistics;
   std::optional<ServerMetrics> metrics_before;
   std::optional<ServerMetrics> metrics_after;
+  double steal_fraction = 0;  // Of the generator's machine.
+  std::vector<RunInterval> intervals;
 
   // Names the background work that fell behind during the run; empty if none did.
   std::string_view find_growing_backlog() const;
@@ -32,7 +44,8 @@ struct BenchResult {
   std::vector<RunResult> runs;  // Includes those of rates that failed their confirmation.
 };
 
-// One line.
+// These two return one line.
+std::string format_interval(const RunInterval& interval);
 std::string format_run(const RunResult& run);
 std::string format_result_text(const BenchOptions& options, const BenchResult& result);
 std::string format_result_json(const BenchOptions& options, const BenchResult& result);

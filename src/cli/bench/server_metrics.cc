@@ -1,14 +1,14 @@
 #include "cli/bench/server_metrics.h"
 
 #include <charconv>
-#include <ranges>
 
+#include "runtime/scheduler.h"
 #include "runtime/socket.h"
 
 namespace widecore::cli::bench {
 namespace {
 
-constexpr Duration kTimeout = 1s;
+constexpr Duration kTimeout = 5s;
 
 std::string_view find_label(std::string_view line, std::string_view name) {
   const std::string prefix = fmt::format("{}=\"", name);
@@ -27,6 +27,8 @@ void add_sample(std::string_view line, ServerMetrics& metrics) {
     ++metrics.core_count;
   } else if (name == "widecore_sstable_disk_reads_total") {
     metrics.lookup_disk_read_count += value;
+  } else if (name == "widecore_cache_misses_total") {
+    metrics.cache_miss_count += value;
   } else if (name == "widecore_network_sends_total") {
     metrics.send_count += value;
   } else if (name == "widecore_network_receives_total") {
@@ -50,6 +52,18 @@ void add_sample(std::string_view line, ServerMetrics& metrics) {
   }
 }
 
+// Adds each line of the response as it arrives. Returns whether the peer ended it by `deadline`.
+Task<bool> add_response(Socket& socket, MonotonicTime deadline, ServerMetrics& metrics) {
+  while (co_await socket.wait_for_input(socket.get_input().size() + 1, deadline)) {
+    for (size_t length = 0; (length = socket.get_input().find('\n')) != Bytes::npos;) {
+      add_sample(socket.get_input().substr(0, length), metrics);
+      socket.consume_input(length + 1);
+      co_await yield_if_needed();
+    }
+  }
+  co_return !socket.is_open();
+}
+
 }  // namespace
 
 Task<std::optional<ServerMetrics>> fetch_server_metrics(std::vector<SocketAddress> nodes,
@@ -61,12 +75,10 @@ Task<std::optional<ServerMetrics>> fetch_server_metrics(std::vector<SocketAddres
     if (!socket) co_return std::nullopt;
     socket->get_output().append(
         fmt::format("GET /metrics HTTP/1.0\r\nHost: {}\r\n\r\n", format_socket_address(address)));
-    co_await socket->wait_for_input(SIZE_MAX, get_monotonic_time() + kTimeout);
     const double previous_core_count = metrics.core_count;
-    for (const auto line : std::views::split(socket->get_input(), '\n')) {
-      add_sample({line.begin(), line.end()}, metrics);
-    }
-    if (metrics.core_count == previous_core_count) co_return std::nullopt;
+    const bool is_complete =
+        co_await add_response(*socket, get_monotonic_time() + kTimeout, metrics);
+    if (!is_complete || metrics.core_count == previous_core_count) co_return std::nullopt;
   }
   co_return metrics;
 }

@@ -17,6 +17,7 @@ struct ServerMetrics {
   double core_count = 0;
   double busy_seconds = 0;
   double lookup_disk_read_count = 0;
+  double cache_miss_count = 0;
   double send_count = 0;
   double receive_count = 0;
   double backlog_bytes = 0;
@@ -28,7 +29,7 @@ struct ServerMetrics {
   std::map<std::string, double> written_bytes_by_cause;
 };
 
-// Returns nothing unless every node serves widecore's metrics on `port`.
+// Returns nothing unless every node serves all of widecore's metrics on `port` within the timeout.
 Task<std::optional<ServerMetrics>> fetch_server_metrics(std::vector<SocketAddress> nodes,
                                                         uint16_t port);
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/logging.h"
+#include "cli/bench/cpu_times.h"
 #include "runtime/cross_core.h"
 
 namespace widecore::cli::bench {
@@ -123,6 +124,17 @@ Json describe_group(const GroupSecond& group) {
           {"wrong_answers", group.wrong_answer_count}};
 }
 
+// Appends the steal fraction of each second when it has ended.
+Task<> sample_steal_time(MonotonicTime start_time, uint32_t duration_seconds,
+                         std::vector<double>& fractions) {
+  CpuTimes cpu_times = read_cpu_times();
+  for (uint32_t second = 1; second <= duration_seconds; ++second) {
+    co_await sleep_until(start_time + std::chrono::seconds(second));
+    const CpuTimes previous_cpu_times = std::exchange(cpu_times, read_cpu_times());
+    fractions.push_back(compute_steal_fraction(previous_cpu_times, cpu_times));
+  }
+}
+
 void print_line(const Json& json) { fmt::print("{}\n", json.dump()); }
 
 std::string get_group_name(const BenchOptions& options, size_t group) {
@@ -188,7 +200,9 @@ Task<Result<>> run_timeline(const BenchOptions& options,
       {{"start_unix_seconds", to_seconds(get_wall_time().time_since_epoch() + kStartDelay)}});
   std::deque<TimelineThread> threads;
   for (const auto& generator : generators) threads.emplace_back(options, *generator, start_time);
+  std::vector<double> steal_fractions;
   WaitGroup traffic;
+  traffic.spawn(sample_steal_time(start_time, options.duration_seconds, steal_fractions));
   traffic.spawn(run_on_all_cores([&] { return threads[get_core_id()].run_all_traffic(); }));
 
   uint64_t wrong_answer_count = 0;
@@ -202,6 +216,7 @@ Task<Result<>> run_timeline(const BenchOptions& options,
       co_await yield_if_needed();
     }
     Json line = {{"second", index}, {"groups", Json::object()}};
+    if (index < steal_fractions.size()) line["steal_fraction"] = steal_fractions[index];
     for (const auto& [group, second] : total) {
       line["groups"][get_group_name(options, group)] = describe_group(second);
       wrong_answer_count += second.wrong_answer_count;

@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <sstream>
+
 #include "cli/bench/answer_checker.h"
+#include "cli/bench/cpu_times.h"
 #include "cli/bench/report.h"
 #include "cli/bench/zipf.h"
 
@@ -260,6 +263,39 @@ TEST(RunResult, FailsIfABacklogGrowsBeyondItsBudget) {
   EXPECT_TRUE(run.has_passed());
   run.metrics_after->pending_record_count = 1e6;
   EXPECT_EQ(run.find_growing_backlog(), "catch-up");
+}
+
+TEST(CpuTimes, StealFractionExcludesIdleTime) {
+  std::istringstream before("cpu  100 0 50 9000 7 0 10 4 0 0\ncpu0 1 1 1 1 1 1 1 1 0 0\n");
+  std::istringstream after("cpu  160 5 70 99000 907 2 13 14 0 0\n");
+  EXPECT_DOUBLE_EQ(compute_steal_fraction(parse_cpu_times(before), parse_cpu_times(after)), 0.1);
+  std::istringstream malformed("cpu  160 5\n");
+  EXPECT_EQ(compute_steal_fraction({}, parse_cpu_times(malformed)), 0);
+}
+
+TEST(RunResult, HighStealTimeHasNoLatencyVerdict) {
+  RunResult run{.steal_fraction = 0.004};
+  EXPECT_THAT(format_run(run), testing::EndsWith("0.40% steal"));
+  run.steal_fraction = 0.006;
+  EXPECT_THAT(format_run(run), HasSubstr("too high for a latency verdict"));
+}
+
+TEST(RunInterval, ReportsTheIncreaseOfEachCounter) {
+  const RunInterval interval{
+      .end_second = 20,
+      .duration_seconds = 10,
+      .totals = {.read_count = 1000},
+      .metrics_before = ServerMetrics{.busy_seconds = 1,
+                                      .lookup_disk_read_count = 100,
+                                      .written_bytes_by_cause = {{"compaction_tier", 1e7}}},
+      .metrics_after =
+          ServerMetrics{.busy_seconds = 1.03,
+                        .lookup_disk_read_count = 350,
+                        .cache_miss_count = 200,
+                        .written_bytes_by_cause = {{"compaction_tier", 6e7}, {"flush", 1e9}}}};
+  EXPECT_THAT(
+      format_interval(interval),
+      HasSubstr("30.0 us CPU/op, 0.20 misses and 0.25 disk reads/lookup, compaction 5 MB/s"));
 }
 
 }  // namespace
