@@ -325,12 +325,17 @@ def test_purge_hold_protects_the_deletions_after_the_snapshots(
     )
     create_keyspace(migration.target, "ks", replication_factor=1)
     migration.execute_in_both("CREATE TABLE events (p int PRIMARY KEY) WITH gc_grace_seconds = 0")
+    migration.target.execute("ALTER TABLE events WITH max_write_age_seconds = 0")
     migration.source.execute("INSERT INTO events (p) VALUES (1)")
     snapshots = migration.take_snapshots()
+    [node] = cluster.nodes
+    login_options = (f"--password-file={password_file}", "--allow-plaintext-password")
 
     def delete_and_compact() -> None:
         migration.execute_in_both("DELETE FROM events WHERE p = 1")
-        min_horizon = time.time() + 2
+        node.run_admin_command("flush", *login_options)
+        # Without a hold, the timestamp floor has risen by then, and compaction uses it.
+        min_horizon = time.time() + 10
         wait_until(
             lambda: (
                 0
@@ -339,18 +344,17 @@ def test_purge_hold_protects_the_deletions_after_the_snapshots(
             ),
             "the horizon has passed the deletion",
         )
-        for command in ("flush", "compact"):
-            cluster.nodes[0].run_admin_command(
-                command, f"--password-file={password_file}", "--allow-plaintext-password"
-            )
+        node.run_admin_command("compact", *login_options)
 
     migration.run_import(snapshots)
     delete_and_compact()
     migration.run_import(snapshots)
     migration.check_both_tables([])
+    assert node.sum_metric("widecore_purge_floor_raises_total") == 0
     # A truncated table has no hold.
     migration.target.execute("TRUNCATE events")
     delete_and_compact()
+    assert node.sum_metric("widecore_purge_floor_raises_total") > 0
     for _ in range(2):
         migration.check_import_is_refused(snapshots, "may have purged deletions")
 

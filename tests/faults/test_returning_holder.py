@@ -3,6 +3,8 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from faults.client import NodeClient
 from faults.history import Kind, Operation, Outcome
 from faults.injection import (
@@ -47,7 +49,10 @@ def read_values(node: Node, count: int) -> set[str]:
     return set(values)
 
 
-def test_quorum_with_the_returning_holder_has_the_write(scenario: Scenario) -> None:
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_quorum_with_the_returning_holder_has_the_write(
+    scenario: Scenario, is_reboot: bool
+) -> None:
     holder, lagging, victim = scenario.nodes
     write_all_users(holder, "ALL", 1, "old")
     # A write that is replayed after the restart would make its reads classic.
@@ -61,7 +66,9 @@ def test_quorum_with_the_returning_holder_has_the_write(scenario: Scenario) -> N
     write_all_users(holder, "QUORUM", 2, "new")
     with ThreadPoolExecutor() as executor:
         with block_links(list_links_between([holder], [lagging, victim])):
-            victim.cut_power()
+            victim.kill_process()
+            if is_reboot:
+                victim.clear_runtime_directory()
             replace_data_directory(victim, copy)
             list(executor.map(scenario.cluster.start_node, [victim, lagging]))
             for node in (victim, lagging):

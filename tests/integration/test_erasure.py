@@ -214,16 +214,24 @@ def test_erasure_removes_a_purged_key_from_a_later_snapshot(
     create_keyspace(session, "ks", replication_factor=1)
     # Purge rounds need a table.
     session.execute("CREATE TABLE other (id int PRIMARY KEY)")
-    session.execute("CREATE TABLE users (id blob PRIMARY KEY) WITH gc_grace_seconds = 0")
+    session.execute(
+        "CREATE TABLE users (id blob PRIMARY KEY) WITH gc_grace_seconds = 0"
+        " AND max_write_age_seconds = 0"
+    )
     session.execute(f"DELETE FROM users WHERE id = 0x{SECRET.hex()}")
-    deletion_time = time.time()
+    node.run_admin_command("flush")
+    wait_until(
+        lambda: node.sum_metric("widecore_purge_floor_raises_total") > 0,
+        "the timestamp floor covers the deletion",
+    )
+    floor_time = time.time()
     session.execute("TRUNCATE users")
     node.wait_for_snapshots(1)
     wait_until(
         lambda: (
-            time.time() - node.sum_metric("widecore_purge_horizon_age_seconds") > deletion_time + 1
+            time.time() - node.sum_metric("widecore_purge_horizon_age_seconds") > floor_time + 1
         ),
-        "the horizon has passed the deletion",
+        "the horizon has passed the rise of the floor",
     )
     node.run_admin_command("erase-deleted-data")
     paths = find_files_with_secret(cluster)

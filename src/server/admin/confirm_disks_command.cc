@@ -36,7 +36,9 @@ Result<std::shared_ptr<const cluster::Topology>> get_known_topology(Node& node) 
   if (services.recovery != nullptr) {
     if (auto topology = services.cluster->get_known_topology()) return topology;
   }
-  return make_error(ErrorCode::not_ready, "the node does not know its cluster yet");
+  return make_error(ErrorCode::not_ready,
+                    "the node does not know its cluster yet; run the command on a node that has "
+                    "its data directory");
 }
 
 std::string confirm_local_disk(Node& node) {

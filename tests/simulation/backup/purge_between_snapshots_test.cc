@@ -375,8 +375,10 @@ TEST_F(PurgeBetweenSnapshotsTest, HoldDoesNotHideAPurgeUnderATemporaryGrace) {
 }
 
 TEST_F(PurgeBetweenSnapshotsTest, HoldWithoutARecordedHorizonHidesNoPurge) {
-  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 1",
-                   "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
+  execute_queries(
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 1 AND "
+       "max_write_age_seconds = 0",
+       "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
   simulation_.run_for(20s);
   execute_queries({"ALTER TABLE ks.t WITH gc_grace_seconds = 2"});
   simulation_.run_for(20s);
@@ -393,12 +395,17 @@ TEST_F(PurgeBetweenSnapshotsTest, HoldWithoutARecordedHorizonHidesNoPurge) {
   EXPECT_THAT(get_command_error(0, "restore", {{"name", "backup"}}),
               HasSubstr("--allow-purged-deletions"));
   EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
+  // The tombstone is gone, so only the refusal has kept the row deleted.
+  run_on_all_nodes("restore", {{"name", "backup"}, {"allow_purged_deletions", "true"}});
+  EXPECT_THAT(select_rows(kSelectAll), testing::SizeIs(1));
 }
 
 // A known issue: the purge state does not show whether a hold has recorded its horizon.
 TEST_F(PurgeBetweenSnapshotsTest, KnownIssueRestoreIntoTheLiveTableIsRefusedUnderItsHold) {
-  execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 10",
-                   "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
+  execute_queries(
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 10 AND "
+       "max_write_age_seconds = 0",
+       "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
   run_on_all_nodes("snapshot", {{"name", "backup"}});
   ASSERT_EQ(get_command_error(0, "restore", {{"name", "backup"}}), "");
   purge_row();

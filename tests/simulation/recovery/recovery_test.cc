@@ -6,7 +6,7 @@
 #include "convergence/recovery/recovery_service.h"
 #include "convergence/repair/repair_service.h"
 #include "runtime/unix_time.h"
-#include "simulation/fixtures/repair_fixture.h"
+#include "simulation/fixtures/safety_fixture.h"
 
 namespace widecore::replication {
 namespace {
@@ -21,9 +21,12 @@ class RecoveryTest : public RepairFixture {
   void SetUp() override { start_cluster({1, 1, 1}); }
 
   SimulatedDisk& get_disk() { return machines_[1]->get_disk(); }
-  void restore_disk(const SimulatedDisk::Snapshot& snapshot) {
-    machines_[1]->cut_power();
-    get_disk().restore_snapshot(snapshot);
+  void stop_for_rollback(size_t index) {
+    keeps_position_file_ ? machines_[index]->kill_process() : machines_[index]->cut_power();
+  }
+  void restore_disk(const SimulatedDisk::Snapshot& snapshot, size_t index = 1) {
+    stop_for_rollback(index);
+    machines_[index]->get_disk().restore_snapshot(snapshot);
   }
 
   bool can_serve_key(Bytes key) {
@@ -102,7 +105,14 @@ class RecoveryTest : public RepairFixture {
                                              .liveness = {1},
                                              .value = std::string(100, 'v')}})
                        .view()};
+  bool keeps_position_file_ = false;
 };
+
+class DiskRollbackTest : public RecoveryTest, public WithPositionFileParameter {
+ protected:
+  DiskRollbackTest() { keeps_position_file_ = GetParam(); }
+};
+INSTANTIATE_POSITION_FILE_TESTS(DiskRollbackTest);
 
 TEST_F(RecoveryTest, IntactNodeOfARestartedClusterServesOnceBothOtherReplicasHaveVerifiedIt) {
   ASSERT_OK(write_at_quorum(0, "key"));
@@ -127,7 +137,7 @@ TEST_F(RecoveryTest, EmptyDiskIsRebuiltFromAllOtherReplicas) {
   EXPECT_FALSE(get_status().is_recovering());
 }
 
-TEST_F(RecoveryTest, CopyFromTheSameBootIsDetectedAndWaitsForEveryReplica) {
+TEST_P(DiskRollbackTest, CopyFromTheSameBootIsDetectedAndWaitsForEveryReplica) {
   const auto snapshot = get_disk().take_snapshot();
   for (const size_t index : {1, 2}) write_to_store(index, "key", row_);
   simulation_.run_for(2s);
@@ -143,7 +153,7 @@ TEST_F(RecoveryTest, CopyFromTheSameBootIsDetectedAndWaitsForEveryReplica) {
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }
 
-TEST_F(RecoveryTest, CrashLoopNeitherHidesARollbackNorCountsAsOne) {
+TEST_P(DiskRollbackTest, CrashLoopNeitherHidesARollbackNorCountsAsOne) {
   const auto snapshot = get_disk().take_snapshot();
   for (const size_t index : {1, 2}) write_to_store(index, "key", row_);
   for (const bool is_rolled_back : {false, true}) {
@@ -160,7 +170,7 @@ TEST_F(RecoveryTest, CrashLoopNeitherHidesARollbackNorCountsAsOne) {
 }
 
 // No witness has observed the lost position, so only the replay can restore the write.
-TEST_F(RecoveryTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
+TEST_P(DiskRollbackTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
   machines_[2]->cut_power();
   for (const size_t coordinator : {0, 1}) {
     for (const bool does_witness_crash : {false, true}) {
@@ -171,13 +181,18 @@ TEST_F(RecoveryTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
       simulation_.run_for(5ms);
       restore_disk(snapshot);
       if (does_witness_crash) restart_process(0);
-      restart_and_watch_key(key, /*accepts_missing_replica=*/true);
-      EXPECT_EQ(count_disk_losses(), 0);
+      if (keeps_position_file_) start_node(2);  // A detected loss needs all replicas.
+      restart_and_watch_key(key, /*accepts_missing_replica=*/!keeps_position_file_);
+      EXPECT_EQ(count_disk_losses(), keeps_position_file_ ? 1 : 0);
+      if (keeps_position_file_) {
+        simulation_.run_for(10s);
+        machines_[2]->kill_process();
+      }
     }
   }
 }
 
-TEST_F(RecoveryTest, WriteBeforeTheFirstObservationAfterAnOutageIsReplayedBeforeReads) {
+TEST_P(DiskRollbackTest, WriteBeforeTheFirstObservationAfterAnOutageIsReplayedBeforeReads) {
   int unobserved_rollback_count = 0;
   for (int attempt = 0; attempt < 4; ++attempt) {
     const std::string key = std::to_string(attempt);
@@ -191,7 +206,7 @@ TEST_F(RecoveryTest, WriteBeforeTheFirstObservationAfterAnOutageIsReplayedBefore
     unobserved_rollback_count += count_disk_losses() == 0;
     simulation_.run_for(10s);
   }
-  EXPECT_GT(unobserved_rollback_count, 0);
+  EXPECT_EQ(unobserved_rollback_count == 0, keeps_position_file_);
 }
 
 TEST_F(RecoveryTest, RestartedClusterServesBeforeABacklogIsReplayed) {
@@ -210,7 +225,7 @@ TEST_F(RecoveryTest, RestartedClusterServesBeforeABacklogIsReplayed) {
   }
 }
 
-TEST_F(RecoveryTest, RollbackDuringCatchUpLosesNoWrite) {
+TEST_P(DiskRollbackTest, RollbackDuringCatchUpLosesNoWrite) {
   constexpr int kKeyCount = 80'000;
   simulation_.isolate_machine(*machines_[1]);
   write_backlog(kKeyCount);
@@ -233,8 +248,10 @@ TEST_F(RecoveryTest, RollbackDuringCatchUpLosesNoWrite) {
     restart_and_watch_key(key);
     break;
   }
-  ASSERT_EQ(count_disk_losses(), 0);
-  EXPECT_NE(read_from_store(1, fmt::format("backlog {}", kKeyCount - 1)), row_);
+  ASSERT_EQ(count_disk_losses(), keeps_position_file_ ? 1 : 0);
+  if (!keeps_position_file_) {
+    EXPECT_NE(read_from_store(1, fmt::format("backlog {}", kKeyCount - 1)), row_);
+  }
   simulation_.run_for(30s);
   for (int key = 0; key < kKeyCount; key += 7) {
     ASSERT_EQ(read_from_store(1, fmt::format("backlog {}", key)), row_);
@@ -306,7 +323,7 @@ TEST_F(RecoveryTest, NodeWhoseDiskWasFullServesSoonAfterARestart) {
   EXPECT_OK(write_at_quorum(0, "later"));
 }
 
-TEST_F(RecoveryTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
+TEST_P(DiskRollbackTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
   machines_[2]->cut_power();
   const auto snapshot = get_disk().take_snapshot();
   for (const size_t index : {0, 1}) write_to_store(index, "key", row_);
@@ -315,13 +332,13 @@ TEST_F(RecoveryTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
   restore_disk(snapshot);
   restart_node(2);
   restart_node(1);
-  EXPECT_EQ(count_disk_losses(), 0);
+  EXPECT_EQ(count_disk_losses(), keeps_position_file_ ? 1 : 0);
   restart_node(0);
   EXPECT_EQ(count_disk_losses(), 1);
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }
 
-TEST_F(RecoveryTest, RolledBackWitnessOfAnEarlierDiskCausesNoFurtherRebuild) {
+TEST_P(DiskRollbackTest, RolledBackWitnessOfAnEarlierDiskCausesNoFurtherRebuild) {
   simulation_.run_for(3s);
   const auto witness_snapshot = machines_[0]->get_disk().take_snapshot();
   restart_node(1);
@@ -329,13 +346,12 @@ TEST_F(RecoveryTest, RolledBackWitnessOfAnEarlierDiskCausesNoFurtherRebuild) {
   get_disk().wipe_contents();
   restart_node(1);
   restart_node(1);
-  machines_[0]->cut_power();
-  machines_[0]->get_disk().restore_snapshot(witness_snapshot);
+  restore_disk(witness_snapshot, /*index=*/0);
   restart_node(0);
   EXPECT_EQ(count_disk_losses(), 0);
 }
 
-TEST_F(RecoveryTest, RollbackToACopyOfAnotherDiskIsDetectedInBothDirections) {
+TEST_P(DiskRollbackTest, RollbackToACopyOfAnotherDiskIsDetectedInBothDirections) {
   auto snapshot = get_disk().take_snapshot();
   machines_[1]->cut_power();
   get_disk().wipe_contents();
@@ -347,7 +363,7 @@ TEST_F(RecoveryTest, RollbackToACopyOfAnotherDiskIsDetectedInBothDirections) {
   }
 }
 
-TEST_F(RecoveryTest, DiskFromBeforeThePurgeHorizonIsRebuiltNotMerged) {
+TEST_P(DiskRollbackTest, DiskFromBeforeThePurgeHorizonIsRebuiltNotMerged) {
   write_to_store(1, "deleted", row_);
   const auto snapshot = get_disk().take_snapshot();
   discard_all_rows(1);
@@ -385,7 +401,7 @@ TEST_F(RecoveryTest, BadBlockQuarantinesOnlyItsSpan) {
     ASSERT_EQ(read_from_store(1, std::to_string(key)), row_);
 }
 
-TEST_F(RecoveryTest, OldCopyOfARebuildIsComparedWithThePurgeHorizon) {
+TEST_P(DiskRollbackTest, OldCopyOfARebuildIsComparedWithThePurgeHorizon) {
   write_to_store(0, "deleted", row_);
   machines_[1]->cut_power();
   get_disk().wipe_contents();
@@ -407,7 +423,7 @@ TEST_F(RecoveryTest, OldCopyOfARebuildIsComparedWithThePurgeHorizon) {
   EXPECT_NE(read_from_store(1, "deleted"), row_);
 }
 
-TEST_F(RecoveryTest, OldDiskWithADamagedPurgeStateIsRebuiltNotMerged) {
+TEST_P(DiskRollbackTest, OldDiskWithADamagedPurgeStateIsRebuiltNotMerged) {
   ASSERT_OK(synchronize_ring(0));
   write_to_store(1, "deleted", row_);
   const auto snapshot = get_disk().take_snapshot();
@@ -423,7 +439,7 @@ TEST_F(RecoveryTest, OldDiskWithADamagedPurgeStateIsRebuiltNotMerged) {
 }
 
 // An empty disk accepts writes before any witness has seen its boot.
-TEST_F(RecoveryTest, OldCopyOfAnUnwitnessedEmptyDiskIsComparedWithThePurgeHorizon) {
+TEST_P(DiskRollbackTest, OldCopyOfAnUnwitnessedEmptyDiskIsComparedWithThePurgeHorizon) {
   machines_[1]->cut_power();
   get_disk().wipe_contents();
   simulation_.isolate_machine(*machines_[1]);
@@ -442,7 +458,7 @@ TEST_F(RecoveryTest, OldCopyOfAnUnwitnessedEmptyDiskIsComparedWithThePurgeHorizo
 }
 
 // The old disk has no purge state, and learns it only when all other replicas are up.
-TEST_F(RecoveryTest, DiskFromBeforeTheFirstPurgeRoundIsNoSourceOfCopies) {
+TEST_P(DiskRollbackTest, DiskFromBeforeTheFirstPurgeRoundIsNoSourceOfCopies) {
   write_to_store(1, "deleted", row_);
   const auto snapshot = get_disk().take_snapshot();
   discard_all_rows(1);
@@ -459,7 +475,7 @@ TEST_F(RecoveryTest, DiskFromBeforeTheFirstPurgeRoundIsNoSourceOfCopies) {
 }
 
 // Node 0 gets the write by a replay, whose record does not name node 1 as a peer.
-TEST_F(RecoveryTest, RolledBackNodeGetsBackAWriteThatItHadReplayed) {
+TEST_P(DiskRollbackTest, RolledBackNodeGetsBackAWriteThatItHadReplayed) {
   machines_[2]->cut_power();
   int unobserved_rollback_count = 0;
   for (int attempt = 0; attempt < 4; ++attempt) {
@@ -482,9 +498,10 @@ TEST_F(RecoveryTest, RolledBackNodeGetsBackAWriteThatItHadReplayed) {
     }
     // Node 1 acknowledges the next write only after node 2 has verified its disk.
     restart_node(2);
+    EXPECT_EQ(read_from_store(1, key), row_);
     machines_[2]->cut_power();
   }
-  EXPECT_GT(unobserved_rollback_count, 0);
+  EXPECT_EQ(unobserved_rollback_count == 0, keeps_position_file_);
 }
 
 // Without its cursor file, a node replays all that its log holds.
@@ -566,7 +583,7 @@ TEST_F(DroppedBacklogRecoveryTest, ProceedsIfAnIntactReplicaHasItsRows) {
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }
 
-TEST_F(DroppedBacklogRecoveryTest, DiskFromBeforeAPurgeRoundDropsPurgedRows) {
+TEST_P(DiskRollbackTest, DiskFromBeforeAPurgeRoundDropsPurgedRows) {
   write_to_store(1, "deleted", row_);
   const auto snapshot = get_disk().take_snapshot();
   discard_all_rows(1);
@@ -580,7 +597,7 @@ TEST_F(DroppedBacklogRecoveryTest, DiskFromBeforeAPurgeRoundDropsPurgedRows) {
 }
 
 // The rebuild waits for node 2, while node 1 learns the purge state of node 0.
-class OldDiskWithoutCursorsTest : public RecoveryTest {
+class OldDiskWithoutCursorsTest : public DiskRollbackTest {
  protected:
   void SetUp() override {
     RecoveryTest::SetUp();
@@ -603,14 +620,15 @@ class OldDiskWithoutCursorsTest : public RecoveryTest {
     simulation_.run_for(10s);
   }
 };
+INSTANTIATE_POSITION_FILE_TESTS(OldDiskWithoutCursorsTest);
 
-TEST_F(OldDiskWithoutCursorsTest, DropsPurgedRowsAfterAnotherRestart) {
+TEST_P(OldDiskWithoutCursorsTest, DropsPurgedRowsAfterAnotherRestart) {
   restart_without_cursors();
   EXPECT_FALSE(get_status().is_recovering());
   for (const size_t index : {0, 1, 2}) EXPECT_NE(read_from_store(index, "deleted"), row_);
 }
 
-TEST_F(OldDiskWithoutCursorsTest, KeepsALaterWriteThatNoLogHolds) {
+TEST_P(OldDiskWithoutCursorsTest, KeepsALaterWriteThatNoLogHolds) {
   write_to_store(1, "key", row_);
   restart_without_cursors();
   ASSERT_EQ(read_from_store(1, "key"), row_);
@@ -640,14 +658,15 @@ class RepeatedRollbackTest : public OldDiskWithoutCursorsTest {
     restart_node(1);
   }
 };
+INSTANTIATE_POSITION_FILE_TESTS(RepeatedRollbackTest);
 
-TEST_F(RepeatedRollbackTest, DropsRowsOfTheCopyThatNoLogHolds) {
+TEST_P(RepeatedRollbackTest, DropsRowsOfTheCopyThatNoLogHolds) {
   restart_without_cursors();
   EXPECT_FALSE(get_status().is_recovering()) << get_status().wait_reason;
   for (const size_t index : {0, 1, 2}) EXPECT_NE(read_from_store(index, "deleted later"), row_);
 }
 
-TEST_F(RepeatedRollbackTest, KeepsALaterWriteThatNoLogHolds) {
+TEST_P(RepeatedRollbackTest, KeepsALaterWriteThatNoLogHolds) {
   write_to_store(1, "key", row_);
   restart_without_cursors();
   EXPECT_EQ(read_from_store(1, "key"), row_);
@@ -655,10 +674,14 @@ TEST_F(RepeatedRollbackTest, KeepsALaterWriteThatNoLogHolds) {
 }
 
 // Node 1 has a disk from before a purge round, and is cut off while its rebuild waits for node 2.
-// The parameter is whether it restarts before the rebuild.
-class OldDiskBacklogTest : public RecoveryTest, public testing::WithParamInterface<bool> {
+// The parameters are whether it restarts before the rebuild, and whether it keeps its position
+// file.
+class OldDiskBacklogTest : public RecoveryTest,
+                           public testing::WithParamInterface<std::tuple<bool, bool>> {
  protected:
+  static bool restarts_before_rebuild() { return std::get<0>(GetParam()); }
   void SetUp() override {
+    keeps_position_file_ = std::get<1>(GetParam());
     configuration_.max_backlog_size = {0};
     configuration_.purge_margin_s = 5s;
     RecoveryTest::SetUp();
@@ -709,7 +732,7 @@ class OldDiskBacklogTest : public RecoveryTest, public testing::WithParamInterfa
   void resume_rebuild() {
     simulation_.heal_network();
     simulation_.run_for(10s);
-    if (GetParam()) {
+    if (restarts_before_rebuild()) {
       machines_[1]->cut_power();
       // With a new core count, the start ends only once node 2 has restored the metadata quorum.
       start_node(1);
@@ -787,7 +810,7 @@ TEST_P(OldDiskBacklogTest, KeepsAWriteAfterASkippedVerification) {
   resume_rebuild();
   EXPECT_EQ(read_from_store(1, "key"), row_);
   // The process that has accepted the loss serves its rows, so deleted ones may return.
-  if (!GetParam()) return;
+  if (!restarts_before_rebuild()) return;
   for (const size_t index : {0, 2}) EXPECT_NE(read_from_store(index, "deleted"), row_);
 }
 
@@ -847,7 +870,8 @@ TEST_P(OldDiskBacklogTest, EnforcesTheQuotaAfterTheRebuild) {
   EXPECT_TRUE(has_lost_records(third_node_id_));
 }
 
-INSTANTIATE_TEST_SUITE_P(Restarts, OldDiskBacklogTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Restarts, OldDiskBacklogTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 // The parameter is the number of replicas in the first of two datacenters, out of four.
 class DatacenterRecoveryTest : public RecoveryTest, public testing::WithParamInterface<uint32_t> {

@@ -26,9 +26,12 @@ class WitnessAvailabilityTest : public SafetyFixture {
     return simulation_.run_until([&] { return has_recovered(index); }, timeout);
   }
   SimulatedDisk::Snapshot copy_disk() { return machines_[kRestarted]->get_disk().take_snapshot(); }
+  void stop_for_rollback() {
+    keeps_position_file_ ? machines_[kRestarted]->kill_process()
+                         : machines_[kRestarted]->cut_power();
+  }
   void restart_from_copy(const SimulatedDisk::Snapshot& snapshot) {
-    machines_[kRestarted]->cut_power();
-    machines_[kRestarted]->get_disk().restore_snapshot(snapshot);
+    restore_disk(kRestarted, snapshot, keeps_position_file_);
     start_node(kRestarted);
   }
   // Returns a disk of kRestarted whose later writes only kFaulty has witnessed.
@@ -37,7 +40,7 @@ class WitnessAvailabilityTest : public SafetyFixture {
     auto snapshot = copy_disk();
     write_all_keys(2, kFaulty);
     simulation_.run_for(3s);
-    machines_[kRestarted]->cut_power();
+    stop_for_rollback();
     simulation_.reset_connections(*machines_[kFaulty], *machines_[kHealthy]);
     simulation_.heal_network();
     return snapshot;
@@ -55,7 +58,7 @@ class WitnessAvailabilityTest : public SafetyFixture {
       if (write_partition(kRestarted, key, make_partition(key, 2))) keys.push_back(key);
     }
     simulation_.run_for(4s);
-    machines_[kRestarted]->cut_power();
+    stop_for_rollback();
     simulation_.heal_network();
     machines_[kRestarted]->get_disk().restore_snapshot(snapshot);
     return keys;
@@ -71,22 +74,50 @@ class WitnessAvailabilityTest : public SafetyFixture {
     }
     return success_count;
   }
+
+  bool keeps_position_file_ = false;
 };
 
+class WitnessedRollbackTest : public WitnessAvailabilityTest, public WithPositionFileParameter {
+ protected:
+  WitnessedRollbackTest() { keeps_position_file_ = GetParam(); }
+};
+INSTANTIATE_POSITION_FILE_TESTS(WitnessedRollbackTest);
+
 enum class LogFault : uint8_t { stall, read_errors };
+
+void inject_log_fault(SimulatedDisk& disk, LogFault fault) {
+  DiskOptions& options = disk.get_options();
+  if (fault == LogFault::stall) {
+    options.min_latency = options.max_latency = 1h;
+  } else {
+    options.read_error_probability = 1;
+  }
+}
 
 class UnreadableLogWitnessTest : public WitnessAvailabilityTest,
                                  public testing::WithParamInterface<LogFault> {
  protected:
+  void inject_fault() { inject_log_fault(machines_[kFaulty]->get_disk(), GetParam()); }
+};
+
+// The second parameter tells whether the position file survives the rollback.
+class UnreadableLogRollbackTest : public WitnessAvailabilityTest,
+                                  public testing::WithParamInterface<std::tuple<LogFault, bool>> {
+ protected:
+  UnreadableLogRollbackTest() { keeps_position_file_ = std::get<bool>(GetParam()); }
   void inject_fault() {
-    DiskOptions& disk = machines_[kFaulty]->get_disk().get_options();
-    if (GetParam() == LogFault::stall) {
-      disk.min_latency = disk.max_latency = 1h;
-    } else {
-      disk.read_error_probability = 1;
-    }
+    inject_log_fault(machines_[kFaulty]->get_disk(), std::get<LogFault>(GetParam()));
   }
 };
+INSTANTIATE_TEST_SUITE_P(
+    Faults, UnreadableLogRollbackTest,
+    testing::Combine(testing::Values(LogFault::stall, LogFault::read_errors), testing::Bool()),
+    [](const auto& test) {
+      return fmt::format("{}{}",
+                         std::get<LogFault>(test.param) == LogFault::stall ? "Stall" : "ReadErrors",
+                         std::get<bool>(test.param) ? "WithPositionFile" : "AfterReboot");
+    });
 
 TEST_P(UnreadableLogWitnessTest, KnownIssueRestartedPeerWaitsForTheReplay) {
   start_with_data();
@@ -118,7 +149,7 @@ TEST_P(UnreadableLogWitnessTest, PeerWithAPositionFileServesWithoutTheReplay) {
   expect_stored_keys(kRestarted, 2);
 }
 
-TEST_P(UnreadableLogWitnessTest, RollbackIsDetected) {
+TEST_P(UnreadableLogRollbackTest, RollbackIsDetected) {
   start_with_data();
   const auto snapshot = write_without_healthy_node();
   inject_fault();
@@ -146,7 +177,7 @@ TEST_P(UnreadableLogWitnessTest, WitnessVerifiesNoDiskUntilTheFaultEnds) {
 }
 
 // One save of the recovery state blocks, while the commit log keeps syncing until the fault.
-TEST_P(UnreadableLogWitnessTest, RollbackOfWritesDuringABlockedSaveIsDetected) {
+TEST_P(UnreadableLogRollbackTest, RollbackOfWritesDuringABlockedSaveIsDetected) {
   start_with_data();
   ASSERT_OK(write_partition(kHealthy, 0, make_partition(0, 1), ConsistencyLevel::all));
   simulation_.run_for(20ms);
@@ -214,7 +245,7 @@ TEST_F(WitnessAvailabilityTest, PeerWithAPositionFileServesBesideAPausedCore) {
 }
 
 // Core 0 of kFaulty acknowledges writes while its observation loop waits for core 1.
-TEST_F(WitnessAvailabilityTest, RollbackOfWritesBesideAPausedCoreCausesNoStaleRead) {
+TEST_P(WitnessedRollbackTest, RollbackOfWritesBesideAPausedCoreCausesNoStaleRead) {
   start_with_data(/*faulty_core_count=*/2);
   machines_[kFaulty]->pause_core(1);
   const std::vector<int> keys = roll_back_acknowledged_writes(/*key_count=*/10);
@@ -228,7 +259,7 @@ TEST_F(WitnessAvailabilityTest, RollbackOfWritesBesideAPausedCoreCausesNoStaleRe
   EXPECT_EQ(read_updated_keys(keys), keys.size());
 }
 
-TEST_F(WitnessAvailabilityTest, WitnessWithAPausedCoreDetectsARollbackAfterItResumes) {
+TEST_P(WitnessedRollbackTest, WitnessWithAPausedCoreDetectsARollbackAfterItResumes) {
   start_with_data(/*faulty_core_count=*/2);
   const auto snapshot = write_without_healthy_node();
   machines_[kFaulty]->pause_core(1);
@@ -240,7 +271,7 @@ TEST_F(WitnessAvailabilityTest, WitnessWithAPausedCoreDetectsARollbackAfterItRes
   expect_stored_keys(kRestarted, 2);
 }
 
-TEST_F(WitnessAvailabilityTest, LongRunningWitnessVerifiesNoDiskAlone) {
+TEST_P(WitnessedRollbackTest, LongRunningWitnessVerifiesNoDiskAlone) {
   start_with_data();
   simulation_.isolate_machine(*machines_[kRestarted]);
   simulation_.run_for(15s);
@@ -295,14 +326,14 @@ TEST_F(DroppedBacklogWitnessTest, ProcessRestartsBesideAWitnessThatNeedsARepair)
 }
 
 // kHealthy receives the write by a repair, and replays it before the loss of kFaulty is accepted.
-TEST_F(WitnessAvailabilityTest, RepairedWriteSurvivesARollback) {
+TEST_P(WitnessedRollbackTest, RepairedWriteSurvivesARollback) {
   configuration_.max_backlog_size = {64_KiB};
   start_with_data();
   kill_node(kHealthy);
   simulation_.run_for(30s);
   const auto snapshot = copy_disk();
   ASSERT_OK(write_partition(kFaulty, 0, make_partition(0, 2)));
-  machines_[kRestarted]->cut_power();
+  stop_for_rollback();
   for (int key = 1; key < kKeyCount; ++key) {
     ASSERT_OK(write_partition(kFaulty, key, make_partition(key, 2), ConsistencyLevel::one));
   }
