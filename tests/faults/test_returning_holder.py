@@ -18,6 +18,7 @@ from harness.cluster import Node, wait_until
 
 USER_COUNT = 20
 PENDING_RECORDS_METRIC = "widecore_catch_up_pending_records"
+DISK_LOSSES_METRIC = "widecore_recovery_disk_losses_total"
 CURSOR_CHECKPOINT_INTERVAL_S = 2.2
 
 
@@ -71,17 +72,20 @@ def test_quorum_with_the_returning_holder_has_the_write(
                 victim.clear_runtime_directory()
             replace_data_directory(victim, copy)
             list(executor.map(scenario.cluster.start_node, [victim, lagging]))
-            for node in (victim, lagging):
+            # A victim that has detected its loss copies from `lagging`, which must serve first.
+            for node in (victim, lagging) if is_reboot else (lagging, victim):
                 assert node.run_admin_command("accept-data-loss")["incomplete_span_count"] > 0
             wait_until(lambda: read_values(victim, USER_COUNT) == {"old"}, "old values are served")
             scenario.wait_until_marked_down(holder, [lagging, victim])
+            loss_count = victim.sum_metric(DISK_LOSSES_METRIC)
+            assert loss_count == (0 if is_reboot else 1)
             lagging.kill_process()
             results = [executor.submit(read_values, node, 200) for node in (holder, victim) * 2]
         # If the holder had observed the writes, the victim rebuilds, which needs all replicas.
         wait_until(
             lambda: (
                 all(result.done() for result in results)
-                or victim.sum_metric("widecore_recovery_disk_losses_total") > 0
+                or victim.sum_metric(DISK_LOSSES_METRIC) > loss_count
             ),
             "the reads end or the loss is detected",
             RECOVERY_TIMEOUT_S,
