@@ -59,7 +59,12 @@ still matches. Node 3 returns and node 2 fails: all 100 reads were stale. The de
 | Let the file expire, and let `confirm-disks` wait that long | A short lifetime makes an ordinary crash need the operator, and a long one delays every confirmation. |
 | Require a quorum of voters for a valid file | Nodes 1 and 3 are such a quorum. |
 
-On another machine nothing can remove the file. Nodes 1 and 3 then have the same disks, files and messages as after a crash of all three
+A review of that fix found a second case, without any assertion. An empty machine takes over a member's address and host id, and rebuilds beside a
+suspended replica. The first machine later returns with its file, and reaches only that replica, which has resumed. An empty node made a new
+address claim only at a new address, so nothing told the first machine of its successor. It now always makes one, which the rebuild commits to the log
+before it omits the suspended replica (`WaiverTest.PositionFileOfAReplacedMachineVerifiesNoDisk`).
+
+After a confirmed move to another machine, nothing can remove the file. Nodes 1 and 3 then have the same disks, files and messages as after a crash of all three
 processes from which node 2 does not return, and that run must serve. So `confirm-disks` now also states that the earlier machine will not start
 the node before a reboot. The wait reason, the command's help and its output say so.
 

@@ -13,6 +13,8 @@ namespace widecore::cluster {
 namespace {
 
 constexpr Duration kVoterWaitTimeout = 3s;
+// Matches no claim, so that the node makes one.
+constexpr uint64_t kPendingClaimVersion = UINT64_MAX;
 
 // Only an older version saves metadata without the node id, and its address cannot have changed.
 const NodeInfo* find_stored_member(const StoredNodeState& stored, const SocketAddress& address) {
@@ -325,9 +327,12 @@ Task<Result<>> ClusterController::acquire_membership(const NodeInfo& local_node,
           stored.metadata->topology->find_node_by_incarnation(local_node.incarnation)) {
     stored.local_node_id = member->id;
     storage_.set_local_node_id(member->id);
-    if (member->has_rejoined && member->address != local_node.address) {
+    // Even at the same address, the predecessor's disk and position file may survive elsewhere.
+    // Only a later claim tells a process with them that it has been superseded.
+    if (member->has_rejoined) {
       stored.identity = {.cluster_id = stored.metadata->topology->cluster_id,
-                         .has_unfenced_predecessor = true};
+                         .has_unfenced_predecessor = member->address != local_node.address,
+                         .claim_version = kPendingClaimVersion};
       CO_RETURN_IF_ERROR(co_await storage_.save_identity(stored.identity));
     }
   }

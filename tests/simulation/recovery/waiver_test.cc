@@ -196,6 +196,35 @@ TEST_F(WaiverTest, WaitingNodeCoordinatesQuorumWrites) {
   EXPECT_FALSE(read_partition(kRebooted, 0, ConsistencyLevel::quorum));
 }
 
+// The empty successor runs where it cannot find the position file, as on another machine.
+TEST_F(WaiverTest, PositionFileOfAReplacedMachineVerifiesNoDisk) {
+  machines_[kAbsent]->kill_process();
+  simulation_.run_for(90s);
+  machines_[kRebooted]->kill_process();
+  const auto snapshot = copy_disk();
+  machines_[kRebooted]->get_disk().wipe_contents();
+  const std::string runtime_directory = std::exchange(configuration_.runtime_directory, "/other");
+  start_node(kRebooted);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRebooted));
+  ASSERT_OK(write_partition(kThird, 0, make_partition(0, 2)));
+  for (const size_t index : {kThird, kRebooted}) machines_[index]->kill_process();
+  configuration_.runtime_directory = runtime_directory;
+  machines_[kRebooted]->get_disk().restore_snapshot(snapshot);
+  for (size_t index = 0; index < kThird; ++index) {
+    simulation_.partition_machines(*machines_[index], *machines_[kRebooted]);
+  }
+  start_node(kAbsent);
+  start_node(kRebooted);
+  for (int attempt = 0; attempt < 600; ++attempt) {
+    simulation_.run_for(100ms);
+    if (is_serving(kAbsent)) ASSERT_FALSE(read_partition(kAbsent, 0, ConsistencyLevel::quorum));
+  }
+  start_node(kThird);
+  simulation_.heal_network();
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRebooted));
+  EXPECT_TRUE(read_from_store(kRebooted, "0") == make_partition(0, 2));
+}
+
 TEST_F(WaiverTest, RepairOutlastsASuspensionAndAResumption) {
   std::optional<Result<convergence::RepairSummary>> outcome;
   const auto repair_ring = [&]() -> Task<> {
