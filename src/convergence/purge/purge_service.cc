@@ -25,8 +25,9 @@ constexpr Duration kRecoveryRetryInterval = 500ms;
 // A horizon is two margins behind the slowest clock, which may be one behind the local clock.
 constexpr int kFloorConfirmationMarginCount = 3;
 
-WallSeconds subtract_saturating(WallSeconds time, Duration duration) {
-  return std::max<int64_t>(0, time - std::chrono::ceil<std::chrono::seconds>(duration).count());
+WallSeconds subtract_saturating(WallSeconds time, Duration duration, int64_t factor = 1) {
+  return std::max<int64_t>(
+      0, time - factor * std::chrono::ceil<std::chrono::seconds>(duration).count());
 }
 
 // Returns the purge horizons of the tables whose gc_grace_seconds `schema` raises.
@@ -485,8 +486,8 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
       process_id_, clock_.get_purge_seconds(),
       cores_[0].gate->get_range_purge_epoch(request.first_token, request.last_token),
       batch_replay_count_,
-      floors_.find_installation(subtract_saturating(
-          clock_.get_purge_seconds(), kFloorConfirmationMarginCount * options_.margin))};
+      floors_.find_installation(subtract_saturating(clock_.get_purge_seconds(), options_.margin,
+                                                    kFloorConfirmationMarginCount))};
 }
 
 Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest request) {
