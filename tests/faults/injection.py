@@ -54,10 +54,10 @@ def block_links(
     links: Iterable[tuple[Node, Node]], table_name: str = "widecore_faults"
 ) -> Iterator[None]:
     """Drops the packets of each (source, destination). Clients have another source address."""
-    rules = "".join(
-        f"ip saddr {source.address} ip daddr {destination.address} drop\n"
-        for source, destination in links
+    pairs = ", ".join(
+        {f"{source.address} . {destination.address}" for source, destination in links}
     )
+    rules = f"ip saddr . ip daddr {{ {pairs} }} drop\n" if pairs else ""
     chain = f"chain input {{ type filter hook input priority 0;\n{rules}}}"
     run_tool("nft", "-f", "-", input_text=f"table ip {table_name} {{\n{chain}\n}}\n")
     try:

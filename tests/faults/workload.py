@@ -22,6 +22,47 @@ NEW_USER_FRACTION = 0.15
 MAX_TIMESTAMP_JITTER_US = 20_000
 
 
+class OperationSource:
+    """Generates operations with unique timestamps. Any thread may call it."""
+
+    def __init__(self) -> None:
+        self._new_users: list[int] = []
+        self._used_timestamps: dict[int, object] = {}
+
+    def generate_operation(self, generator: random.Random, value_size: int) -> Operation:
+        operation = Operation(
+            kind=generator.choices([Kind.READ, Kind.PUT, Kind.DELETE], [55, 38, 7])[0],
+            level=generator.choices(["QUORUM", "ONE", "ALL"], [80, 17, 3])[0],
+            user=int(RECURRING_USER_COUNT ** generator.random()),
+        )
+        if operation.kind == Kind.PUT or generator.random() < 0.5:
+            first = generator.randrange(FEATURE_COUNT)
+            last = (
+                first if operation.kind == Kind.PUT else generator.randrange(first, FEATURE_COUNT)
+            )
+            operation.first_feature, operation.last_feature = first, last
+        if operation.is_write():
+            operation.timestamp = self._generate_timestamp(generator)
+        if operation.kind == Kind.PUT:
+            operation.value = generator.randbytes(value_size // 2).hex()
+            if generator.random() < NEW_USER_FRACTION:
+                operation.user = operation.timestamp
+                self._new_users.append(operation.user)
+        elif operation.kind == Kind.READ:
+            operation.limit = generator.choice([1, 2, FEATURE_COUNT])
+            operation.page_size = generator.choice([0, 0, 2, 5000])
+            if self._new_users and generator.random() < 0.3:
+                operation.user = generator.choice(self._new_users)
+        return operation
+
+    def _generate_timestamp(self, generator: random.Random) -> int:
+        owner = object()
+        timestamp = time.time_ns() // 1000 - generator.randrange(MAX_TIMESTAMP_JITTER_US)
+        while self._used_timestamps.setdefault(timestamp, owner) is not owner:
+            timestamp += 1
+        return timestamp
+
+
 class Workload:
     """Runs for the duration of a `with` block. Each client is bound to one host."""
 
@@ -29,8 +70,7 @@ class Workload:
         self.history: list[Operation] = []
         self._hosts = hosts
         self.value_size = value_size
-        self._new_users: list[int] = []
-        self._used_timestamps: dict[int, object] = {}
+        self._source = OperationSource()
         self._stop_event = threading.Event()
         self._executor = ThreadPoolExecutor(len(hosts) * CLIENTS_PER_HOST)
         self._clients: list[Future[None]] = []
@@ -53,44 +93,11 @@ class Workload:
         generator = random.Random()
         with closing(NodeClient(host, CLIENT_TIMEOUT_S)) as client:
             while not self._stop_event.is_set():
-                operation = self._generate_operation(generator)
+                operation = self._source.generate_operation(generator, self.value_size)
                 client.execute_operation(operation)
                 self.history.append(operation)
                 if operation.outcome != Outcome.OK:
                     self._stop_event.wait(0.005)
-
-    def _generate_operation(self, generator: random.Random) -> Operation:
-        operation = Operation(
-            kind=generator.choices([Kind.READ, Kind.PUT, Kind.DELETE], [55, 38, 7])[0],
-            level=generator.choices(["QUORUM", "ONE", "ALL"], [80, 17, 3])[0],
-            user=int(RECURRING_USER_COUNT ** generator.random()),
-        )
-        if operation.kind == Kind.PUT or generator.random() < 0.5:
-            first = generator.randrange(FEATURE_COUNT)
-            last = (
-                first if operation.kind == Kind.PUT else generator.randrange(first, FEATURE_COUNT)
-            )
-            operation.first_feature, operation.last_feature = first, last
-        if operation.is_write():
-            operation.timestamp = self._generate_timestamp(generator)
-        if operation.kind == Kind.PUT:
-            operation.value = generator.randbytes(self.value_size // 2).hex()
-            if generator.random() < NEW_USER_FRACTION:
-                operation.user = operation.timestamp
-                self._new_users.append(operation.user)
-        elif operation.kind == Kind.READ:
-            operation.limit = generator.choice([1, 2, FEATURE_COUNT])
-            operation.page_size = generator.choice([0, 0, 2, 5000])
-            if self._new_users and generator.random() < 0.3:
-                operation.user = generator.choice(self._new_users)
-        return operation
-
-    def _generate_timestamp(self, generator: random.Random) -> int:
-        owner = object()
-        timestamp = time.time_ns() // 1000 - generator.randrange(MAX_TIMESTAMP_JITTER_US)
-        while self._used_timestamps.setdefault(timestamp, owner) is not owner:
-            timestamp += 1
-        return timestamp
 
 
 def read_all_users(history: Iterable[Operation], host: str, kind: Kind) -> list[Operation]:
