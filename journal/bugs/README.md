@@ -211,6 +211,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A few expired values or dropped columns stayed in SSTables for ever](purging/few-expired-values-stay.md)
 - [Copies of a new keyspace's rows were refused](purging/new-keyspace-purge-epoch.md)
 - [An upgrade of all nodes of 0.1.0 at once delays purging](purging/simultaneous-upgrade-delays-purging.md)
+- [Reads of a large partition timed out for ever after a purge round](purging/skipped-tombstones-above-the-floor.md)
 - [An upgrade during a topology change delays purging (open)](purging/upgrade-during-join-delays-purging.md)
 - [A write that arrives after a purge revives a deleted row](purging/write-after-purge.md)
 

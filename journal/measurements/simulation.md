@@ -280,3 +280,36 @@ script's `find_failure`; the unchanged program passes each failing seed. 54 fail
 ## The timeout of a seed
 
 A seed that needs 47 s of CPU time with sanitizers exceeded its limit of 120 s of wall time on an overloaded machine. The limit now counts CPU time: a seed has one thread and never blocks, so a hang still reaches it. After a review by an independent model, 900 s of wall time still end a blocked process.
+
+## Seeds for the mechanisms of 0.4.0
+
+The first sweep of all of them together, 3,000 seeds at `cefcb5f0`, found [one outage](../bugs/purging/skipped-tombstones-above-the-floor.md).
+
+`SimulationSeeds` had failed at `cec4a8bb` and passed afterwards. Its 100 seeds all pass there: the run lacked the counted event "read repair copies".
+Seeds made a large partition differ so rarely that they also missed nine of the ten planted bugs of repair, and a client's read seldom met the milliseconds in which a store had a part of a batch.
+`large_partition_copy` creates the difference, and reads each store within two round trips of every repair mutation. A run of that kind alone now requires the event.
+
+| Planted bug | Fault kind | First failing seed |
+|---|---|---:|
+| `large_partition_is_repaired_in_parts` | `large_partition_copy` | 1 |
+| `read_repair_copies_the_slice_of_a_large_partition` | The same | 1 |
+| `copy_installs_only_its_first_part` | The same | 4 |
+| `copy_reads_the_current_partition` | The same | 8 |
+| `import_keeps_cached_rows` | The same | 53 |
+| `copy_marks_no_other_replica`, `read_ignores_a_concurrent_import` | The same | None of 60; they keep their directed tests |
+| `write_during_the_copy_omits_the_normalized_key` | `legacy_key_move` | 9 |
+| `mover_needs_only_one_replica` | The same | 65; none of 100 until the moving node was usually the stale one |
+| `one_witness_verifies_a_voter` | `disk_rollback`, with a schema change among the lost writes | 2 |
+| `moved_node_fences_no_predecessor` | `disk_clone` | 36 |
+
+The purge checker accepts a difference that consists only of tombstones in seeds with late writes. In 120 seeds with `client_partition`, each such tombstone was written after the horizon, with a timestamp below the floor: a late deletion, which revives nothing.
+
+## The cost of a seed
+
+A seed takes about 1 s of CPU time on a busy machine, so 100,000 take about 28 hours. The profile is flat: copies of bytes take 10%, the allocator 6%, page faults 5%, copies of the purge state 5%, and no other function 2%.
+Each comparison ran both variants side by side, three times.
+
+| Change | CPU seconds before | After | Verdict |
+|---|---|---|---|
+| `MIMALLOC_LARGE_OS_PAGES=1`, 20 seeds | 26.2, 24.8, 25.3 | 24.1, 22.9, 22.9 | 8% less. Set it for long sweeps |
+| The `release` preset instead of `dev`, 30 seeds | 24.3, 23.9, 24.6 | 22.1, 21.7, 22.1 | Rejected. It saves 10%, takes 36 CPU minutes to build, and lacks the standard library's assertions |

@@ -90,7 +90,9 @@ bool DiskLossInjector::has_recovered_data_and_vote(size_t node) const {
 }
 
 Result<> DiskLossInjector::inject_loss(FaultKind kind) {
-  if (has_corrupted_log_in_concurrent_losses_) return {};
+  if (has_corrupted_log_in_concurrent_losses_ ||
+      faults_.get_topology_operator().is_node_loss_pending())
+    return {};
   if (kind == FaultKind::concurrent_disk_losses) return damage_several_disks();
   if (can_affect_other_nodes()) affected_node_ = random_.draw_below(settings_.core_counts.size());
   if (!cluster_.is_active(affected_node_)) return {};

@@ -35,6 +35,8 @@ class DiskLossInjector {
     return !has_corrupted_disk_ && !is_clone_running_ &&
            (!last_loss_time_ || cluster_.has_recovered(affected_node_));
   }
+  // Whether the cluster has recovered from all losses, so that another node may lose its data.
+  bool can_affect_other_nodes() const;
   std::optional<Duration> get_last_loss_time() const { return last_loss_time_; }
 
  private:
@@ -46,7 +48,6 @@ class DiskLossInjector {
   };
 
   SimulatedMachine& get_affected_machine() { return cluster_.get_machine(affected_node_); }
-  bool can_affect_other_nodes() const;
   void copy_disk(size_t node);
   void mark_copy_before_data_loss();
   bool may_copy_have_former_identity() const;

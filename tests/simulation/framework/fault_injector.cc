@@ -108,7 +108,10 @@ Result<> FaultInjector::restart_exited_nodes() {
     cluster_.start_node(node);
   }
   cluster_.force_takeovers_beside_stopped_nodes();
-  cluster_.confirm_disks_beside_lost_nodes();
+  // No disk is restored from a copy while a node is lost, so the confirmation is true.
+  if (!settings_.has_disk_loss_faults() || topology_operator_.is_node_loss_pending()) {
+    cluster_.confirm_disks_beside_lost_nodes();
+  }
   return {};
 }
 
@@ -189,7 +192,7 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
     case FaultKind::address_change:
       return addresses_.change_addresses();
     case FaultKind::topology_change:
-      return topology_operator_.start_operation();
+      return topology_operator_.start_operation(disk_losses_.can_affect_other_nodes());
     case FaultKind::slow_disk:
     case FaultKind::disk_full:
     case FaultKind::disk_exhaustion:

@@ -64,7 +64,7 @@ class SuspensionSchedule {
 
   Result<> run_transition() {
     for (int attempt = 0; attempt < 8 && topology_.is_settled(); ++attempt) {
-      topology_.start_operation();
+      topology_.start_operation(faults_.get_disk_losses().can_affect_other_nodes());
     }
     faults_.run_burst({4 * settings_.get_operation_latency()});
     return faults_.write_cold_keys_until(kStepTimeout, [this] { return topology_.is_settled(); });

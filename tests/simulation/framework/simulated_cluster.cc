@@ -194,9 +194,7 @@ void SimulatedCluster::force_takeovers_beside_stopped_nodes() {
   }
 }
 
-// No seed both loses a node and restores a disk from a copy, so the confirmation is true.
 void SimulatedCluster::confirm_disks_beside_lost_nodes() {
-  if (settings_.has_disk_loss_faults()) return;
   const auto is_lost = [this](const cluster::NodeInfo& node) {
     const auto is_retired = [&](size_t index) {
       return !is_active(index) && is_same_node(node, index);

@@ -16,7 +16,7 @@ constexpr Duration kCommandTimeout = 20s;
 
 }  // namespace
 
-void TopologyOperator::start_operation() {
+void TopologyOperator::start_operation(bool are_disks_recovered) {
   if (!refresh_view()) return;
   const cluster::Topology& topology = view_->get_topology();
   if (topology.is_moving_data() && !replacement_node_ && random_.draw_bool(0.3)) {
@@ -35,18 +35,20 @@ void TopologyOperator::start_operation() {
   const bool can_shrink =
       nodes.size() > std::max<size_t>(get_replication_factor(), settings_.replication_factor);
   const bool can_grow = added_node_count_ < kMaxAddedNodeCount;
-  // Losing a node is a loss of data, and a cluster has only one at a time.
-  const bool can_lose_node = !settings_.has_disk_loss_faults();
+  const bool can_lose_node =
+      !settings_.has_disk_loss_faults() || (are_disks_recovered && is_fully_recovered());
   const uint64_t choice = random_.draw_below(6);
   if (choice <= 1 && can_grow) {
     for (uint64_t count = 0; count <= choice; ++count, ++added_node_count_) cluster_.add_node({});
   } else if (choice == 2 && can_shrink) {
     submit_change(cluster::DecommissionNode{id});
   } else if (choice == 3 && can_shrink && can_lose_node) {
+    is_node_loss_pending_ = true;
     // A node that is declared dead may still be running.
     if (random_.draw_bool(0.5)) return submit_change(cluster::RemoveNodes{{id}});
     cluster_.retire_node(node);
   } else if (choice == 4 && can_grow && can_lose_node) {
+    is_node_loss_pending_ = true;
     cluster_.retire_node(node);
     replacement_node_ = cluster_.add_node(node);
     ++added_node_count_;
@@ -103,6 +105,12 @@ void TopologyOperator::continue_operations() {
   if (replacement_node_ &&
       (cluster_.is_serving(*replacement_node_) || !cluster_.is_active(*replacement_node_))) {
     replacement_node_.reset();
+  }
+  if (is_node_loss_pending_ && is_fully_recovered()) {
+    is_node_loss_pending_ =
+        !std::ranges::all_of(cluster_.list_active_nodes(), [this](size_t index) {
+          return cluster_.get_first_core(index).cluster->is_metadata_group_complete();
+        });
   }
   const cluster::Topology& topology = view_->get_topology();
   cluster::RemoveNodes removal;

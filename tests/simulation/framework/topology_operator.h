@@ -16,8 +16,11 @@ class TopologyOperator {
   TopologyOperator(SimulatedCluster& cluster, const Settings& settings)
       : cluster_(cluster), settings_(settings), random_(cluster.get_simulation().get_random()) {}
 
-  // Starts an operation, or sometimes cancels the one that is running.
-  void start_operation();
+  // Starts an operation, or sometimes cancels the one that is running. Losing a node is a loss of
+  // data, and a cluster has only one at a time, so that requires `are_disks_recovered`.
+  void start_operation(bool are_disks_recovered);
+  // From the loss of a node until the others have all of its data and its vote.
+  bool is_node_loss_pending() const { return is_node_loss_pending_; }
   // Returns whether the caller may add a node now.
   bool reserve_added_node();
   size_t draw_removable_node();
@@ -56,6 +59,7 @@ class TopologyOperator {
   std::shared_ptr<const cluster::ClusterMetadata> view_;
   std::optional<size_t> replacement_node_;
   size_t added_node_count_ = 0;
+  bool is_node_loss_pending_ = false;
   // The last command may take effect until it reports an outcome or the deadline expires.
   std::shared_ptr<bool> is_command_pending_ = std::make_shared<bool>(false);
   Duration command_deadline_{};
