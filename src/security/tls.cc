@@ -5,10 +5,14 @@
 #include "runtime/cross_core.h"
 #include "security/node_certificate.h"
 #include "security/secrets.h"
+#include "security/tls_engine.h"
 #include "security/tls_stream.h"
 
 namespace widecore::security {
 namespace {
+
+// Bounds the input that one step of a handshake copies.
+constexpr size_t kMaxStepBytes = 64_KiB;
 
 // Returns the oldest entry of this thread's OpenSSL error queue, and clears the queue.
 std::string consume_openssl_error() {
@@ -54,6 +58,7 @@ Result<TlsCredentials> load_tls_credentials_blocking(const TlsFiles& files) {
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
+  TlsEngine::configure_context(context);
   // An encrypted key fails instead of prompting on the terminal.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
   if (!files.ca_file.empty()) {
@@ -110,7 +115,7 @@ Task<Result<Socket>> TlsContext::perform_handshake(Socket transport, TlsRole rol
   const SocketAddress remote_address = transport.get_remote_address();
   const TlsCredentials credentials = credentials_;
   HandshakeQueue& queue = queues_by_role_[std::to_underlying(role)];
-  std::optional<TlsEngine> engine;
+  std::unique_ptr<TlsEngine> engine;
   while (true) {
     const bool needs_input = engine || role != TlsRole::client;
     if (needs_input && !co_await transport.wait_for_input(1, deadline)) {
@@ -128,23 +133,36 @@ Task<Result<Socket>> TlsContext::perform_handshake(Socket transport, TlsRole rol
                            format_socket_address(remote_address));
     }
     // Only this task changes the input, and only by waiting for it.
-    const Bytes input = transport.get_input();
-    size_t imported_size = 0;
-    const Result<bool> is_complete = co_await run_on_auxiliary_thread([&] {
-      if (!engine) configure_role(engine.emplace(credentials.get()).get(), role, remote_address.ip);
-      imported_size = engine->import_ciphertext(input);
-      return advance_handshake(engine->get(), remote_address);
+    const Bytes input = transport.get_input().substr(0, kMaxStepBytes);
+    size_t consumed_size = 0;
+    ByteBuffer output;
+    std::unique_ptr<RecordLayer> records;
+    Result<> identity;
+    const Result<> status = co_await run_on_auxiliary_thread([&]() -> Result<> {
+      if (!engine) {
+        engine = std::make_unique<TlsEngine>(credentials.get());
+        configure_role(engine->get(), role, remote_address.ip);
+      }
+      engine->import_ciphertext(input);
+      const Result<bool> is_complete = advance_handshake(engine->get(), remote_address);
+      consumed_size = input.size() - engine->discard_unread_ciphertext();
+      engine->export_ciphertext(output);
+      RETURN_IF_ERROR(is_complete);
+      if (*is_complete) {
+        identity = check_peer_host_id(engine->get(), peer_host_id);
+        records = TlsEngine::select_record_layer(std::move(engine));
+      }
+      return {};
     });
     queue.release_slot();
-    transport.consume_input(imported_size);
-    engine->export_ciphertext(transport);
-    if (!is_complete) {
+    transport.consume_input(consumed_size);
+    transport.get_output().append(output);
+    if (!status) {
       co_await transport.drain_output(0, deadline);  // The alert tells the peer the reason.
-      co_return std::unexpected(is_complete.error());
+      co_return std::unexpected(status.error());
     }
-    if (*is_complete) {
-      const Result<> identity = check_peer_host_id(engine->get(), peer_host_id);
-      Socket socket = make_tls_socket(std::move(transport), std::move(*engine));
+    if (records) {
+      Socket socket = make_tls_socket(std::move(transport), std::move(records));
       CO_RETURN_IF_ERROR(identity);
       co_return socket;
     }

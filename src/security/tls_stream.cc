@@ -1,29 +1,29 @@
 #include "security/tls_stream.h"
 
-#include <openssl/err.h>
-
 #include <algorithm>
-#include <array>
 #include <vector>
 
-#include "base/assert.h"
 #include "runtime/core/core.h"
 
 namespace widecore::security {
 namespace {
 
-// The most bytes that are encrypted or decrypted without yielding: about 30 us.
+// The most bytes that are encrypted without yielding: about 30 us.
 constexpr size_t kMaxStepBytes = 64_KiB;
 // How long a closed connection waits for the kernel to accept its last alert.
 constexpr Duration kAlertTimeout = 1s;
 
+// All connections share these, so they stay in the CPU cache.
+thread_local ByteBuffer plaintext_buffer;
+thread_local ByteBuffer reply_buffer;
+
 // A stream whose transport is another socket, so that plain sockets pay nothing for TLS.
 class TlsStream final : public SocketStream {
  public:
-  TlsStream(Socket transport, TlsEngine engine)
+  TlsStream(Socket transport, std::unique_ptr<RecordLayer> records)
       : SocketStream(transport.get_local_address(), transport.get_remote_address()),
         transport_(std::move(transport)),
-        engine_(std::move(engine)) {
+        records_(std::move(records)) {
     tasks_.spawn(receive_records());
   }
 
@@ -72,65 +72,58 @@ class TlsStream final : public SocketStream {
   }
 
   Task<> send_records(Bytes plaintext) {
-    if (SSL_write(engine_.get(), plaintext.data(), plaintext.size()) <= 0)
+    if (records_->encrypt_bytes(plaintext, transport_.get_output()) ==
+        RecordLayer::Status::failed) {
       co_return fail_protocol();
-    engine_.export_ciphertext(transport_);
+    }
     // The bytes count as sent only once the kernel has them, or close() would discard them.
     if (!co_await transport_.drain_output()) co_return handle_failure(ECONNRESET);
     complete_send(plaintext.size());
   }
 
-  // OpenSSL has already produced the alert of a protocol error.
+  // A protocol error has already produced its alert.
   Task<> send_last_alert() {
-    if (!has_protocol_failed_) {
-      SSL_shutdown(engine_.get());
-      ERR_clear_error();
-      engine_.export_ciphertext(transport_);
-    }
+    if (!has_protocol_failed_) records_->append_close_notify(transport_.get_output());
     co_await transport_.drain_output(0, get_cached_time() + kAlertTimeout);
     transport_.close();
   }
 
   Task<> receive_records() {
-    while (can_receive() && decrypt_input()) {
+    while (can_receive() && co_await transport_.wait_for_input(kRecordHeaderSize)) {
+      const size_t size = get_record_size(transport_.get_input());
+      if (!co_await transport_.wait_for_input(size) || !can_receive()) break;
+      decrypt_record(size);
       while (can_receive() && is_input_full()) co_await input_capacity_.wait();
-      co_await yield_if_needed();
+      if (!transport_.get_input().empty()) co_await yield_if_needed();
       // A peer that requests key updates and never reads must not grow the output.
       if (transport_.get_unsent_bytes() > 2 * kMaxStepBytes) {
         co_await transport_.drain_output(2 * kMaxStepBytes);
       }
-      if (!can_receive() || !co_await transport_.wait_for_input()) break;
-      transport_.consume_input(engine_.import_ciphertext(transport_.get_input()));
     }
     handle_end_of_input();
   }
 
-  // Returns false at the end of the stream.
-  bool decrypt_input() {
-    std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> plaintext;
+  void decrypt_record(size_t size) {
+    reply_buffer.clear();
+    const RecordLayer::Status status = records_->decrypt_record(
+        transport_.get_input().substr(0, size), plaintext_buffer, reply_buffer);
+    transport_.consume_input(size);
+    if (!reply_buffer.empty()) transport_.get_output().append(reply_buffer);
+    if (status == RecordLayer::Status::failed) return fail_protocol();
+    if (status == RecordLayer::Status::closed) return handle_end_of_input();
+    if (plaintext_buffer.empty()) return;
     record_ends_.erase(record_ends_.begin(), find_record(get_consumed_offset()));
-    const uint64_t imported_offset = transport_.get_transport_offset(0);
-    int size = 0;
-    while ((size = SSL_read(engine_.get(), plaintext.data(), plaintext.size())) > 0) {
-      deliver_input({plaintext.data(), static_cast<size_t>(size)});
-      record_ends_.emplace_back(get_delivered_offset(),
-                                imported_offset - BIO_ctrl_pending(SSL_get_rbio(engine_.get())));
-    }
-    const int status = SSL_get_error(engine_.get(), size);
-    engine_.export_ciphertext(transport_);
-    if (status != SSL_ERROR_WANT_READ && status != SSL_ERROR_ZERO_RETURN) fail_protocol();
-    return status == SSL_ERROR_WANT_READ;
+    deliver_input(plaintext_buffer);
+    record_ends_.emplace_back(get_delivered_offset(), transport_.get_transport_offset(0));
   }
 
   void fail_protocol() {
-    // An entry left in the thread's error queue would fail the next call for another connection.
-    ERR_clear_error();
     has_protocol_failed_ = true;
     handle_failure(EPROTO);
   }
 
   Socket transport_;
-  TlsEngine engine_;
+  const std::unique_ptr<RecordLayer> records_;
   std::vector<RecordEnd> record_ends_;  // From the last consumed byte on.
   bool has_protocol_failed_ = false;
   ConditionVariable input_capacity_;
@@ -155,27 +148,9 @@ class AttachedSocket final : public UnattachedSocket {
 
 }  // namespace
 
-TlsEngine::TlsEngine(SSL_CTX* context) : connection_(SSL_new(context), SSL_free) {
-  WIDECORE_ASSERT(connection_ != nullptr);
-  SSL_set_bio(get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-}
-
-size_t TlsEngine::import_ciphertext(Bytes input) {
-  const auto size = static_cast<int>(std::min(input.size(), kMaxStepBytes));
-  WIDECORE_ASSERT(size == 0 || BIO_write(SSL_get_rbio(get()), input.data(), size) == size);
-  return size;
-}
-
-void TlsEngine::export_ciphertext(Socket& transport) {
-  BIO* output = SSL_get_wbio(get());
-  if (const size_t size = BIO_ctrl_pending(output); size > 0) {
-    BIO_read(output, transport.get_output().extend(size), size);
-  }
-}
-
-Socket make_tls_socket(Socket transport, TlsEngine engine) {
+Socket make_tls_socket(Socket transport, std::unique_ptr<RecordLayer> records) {
   return Socket(AcceptedConnection(
-      std::make_unique<AttachedSocket>(new TlsStream(std::move(transport), std::move(engine)))));
+      std::make_unique<AttachedSocket>(new TlsStream(std::move(transport), std::move(records)))));
 }
 
 }  // namespace widecore::security
