@@ -1,1 +1,2 @@
-add_widecore_module(client widecore_protocol widecore_model widecore_runtime widecore_security absl::strings)
+add_widecore_module(client widecore_protocol widecore_model widecore_runtime widecore_security absl::strings
+                    absl::flat_hash_map)

@@ -5,7 +5,10 @@
 namespace widecore::client {
 namespace {
 
-constexpr size_t kStreamCount = 32768;
+// One more stream id is reserved for the request of a datagram channel.
+constexpr size_t kMaxRequestCount = 32767;
+// A connection that is silent for longer carries the lookups too, so that its failure is noticed.
+constexpr Duration kMaxSilenceForDatagrams = 100ms;
 constexpr Duration kSendInterval = 300us;
 constexpr size_t kMaxResponseSize = 256_MiB;
 constexpr Duration kClockRefreshInterval = 5min;
@@ -47,6 +50,7 @@ Task<Result<>> Connection::perform_handshake(const protocol::Credentials& creden
   CO_ASSIGN_OR_RETURN(const auto supported, co_await fetch_options(deadline));
   sharding_ = supported.sharding.value_or(protocol::ShardingInfo());
   cluster_id_ = supported.cluster_id;
+  has_server_datagrams_ = supported.has_datagram_channels;
 
   ByteBuffer frame;
   protocol::append_startup_frame(
@@ -107,25 +111,54 @@ void Connection::send_request(Bytes frame, PendingRequest& request,
         make_error(ErrorCode::not_ready, "{} is draining", format_socket_address(address_)));
   }
   if (!is_open()) return request.complete(std::unexpected(socket_.get_error()));
-  if (free_streams_.empty()) {
-    if (streams_.size() == kStreamCount) {
-      return request.complete(make_error(ErrorCode::overloaded, "{} requests are in flight to {}",
-                                         kStreamCount, format_socket_address(address_)));
-    }
-    free_streams_.push_back(static_cast<int16_t>(streams_.size()));
-    streams_.emplace_back();
+  if (in_flight_count_ >= kMaxRequestCount) {
+    return request.complete(make_error(ErrorCode::overloaded, "{} requests are in flight to {}",
+                                       kMaxRequestCount, format_socket_address(address_)));
   }
-  request.connection_ = this;
-  request.stream_ = free_streams_.back();
-  free_streams_.pop_back();
   LatencyTracker* latency = request_class ? &score_->get_latency(*request_class) : nullptr;
   // The cached time omits the application's computation in the calling task.
   const MonotonicTime now = get_monotonic_time();
   if (latency != nullptr) latency->record_request(now);
-  streams_[request.stream_] = {true, &request, latency, now};
+  request.connection_ = this;
+  request.stream_ = allocate_stream({true, &request, latency, now});
   ++awaited_count_;
-  if (in_flight_count_++ == 0) last_progress_time_ = now;
-  protocol::append_frame_copy(socket_.get_output(), request.stream_, frame);
+  const bool may_be_datagram = request_class == RequestClass::partition_read &&
+                               get_silence_duration(now) < kMaxSilenceForDatagrams;
+  if (!channel_ || !channel_->try_send_request(frame, request.stream_, may_be_datagram, now)) {
+    protocol::append_frame_copy(socket_.get_output(), request.stream_, frame);
+  }
+}
+
+int16_t Connection::allocate_stream(const Stream& stream) {
+  if (free_streams_.empty()) {
+    free_streams_.push_back(static_cast<int16_t>(streams_.size()));
+    streams_.emplace_back();
+  }
+  const int16_t id = free_streams_.back();
+  free_streams_.pop_back();
+  streams_[id] = stream;
+  if (in_flight_count_++ == 0) last_progress_time_ = stream.send_time;
+  return id;
+}
+
+void Connection::enable_datagrams(std::shared_ptr<DatagramSocketPool> sockets, bool is_encrypted) {
+  if (!has_server_datagrams_ || !is_open()) return;
+  DatagramChannel::Owner& owner = *this;
+  channel_ = std::make_unique<DatagramChannel>(
+      owner, std::move(sockets), socket_.get_local_address().ip, address_.ip, is_encrypted);
+}
+
+// A draining connection needs this too, to recover a lost request.
+void Connection::request_grant() {
+  grant_stream_ = allocate_stream({.is_in_use = true, .send_time = get_cached_time()});
+  protocol::begin_request_frame(socket_.get_output(), *grant_stream_, protocol::kOpenChannelOpcode);
+}
+
+void Connection::handle_datagram_response(const protocol::FrameHeader& header, Bytes body) {
+  if (!dispatch_frame(header, body)) return close();
+  // A datagram says nothing about requests that wait on the connection.
+  if (in_flight_count_ == channel_->get_pending_count()) last_progress_time_ = get_cached_time();
+  close_if_drained();
 }
 
 void Connection::send_repetition(Bytes frame, MonotonicTime first_attempt_time,
@@ -178,6 +211,12 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
   }
   free_streams_.push_back(header.stream);
   --in_flight_count_;
+  if (channel_) channel_->forget_request(header.stream);
+  if (header.stream == grant_stream_) [[unlikely]] {
+    grant_stream_.reset();
+    if (header.opcode == protocol::kOpenChannelOpcode) return channel_->handle_grant(parts.message);
+    return std::unexpected(protocol::decode_error(parts.message));
+  }
   if (request == nullptr) return {};
   --awaited_count_;
   if (header.opcode == protocol::Opcode::error) {
@@ -222,6 +261,7 @@ Task<> Connection::receive_responses(std::shared_ptr<Connection> connection) {
                                   format_socket_address(connection->address_),
                                   status ? socket.get_error().message : status.error().message);
   socket.close();
+  connection->channel_.reset();
   connection->score_->record_disconnection(get_cached_time());
   // A retry would get the same response, so its request must not fail with connection_failed.
   if (oversized_header &&

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/core_score.h"
+#include "client/datagram_channel.h"
 #include "client/server_clock.h"
 #include "protocol/event.h"
 #include "protocol/frame.h"
@@ -46,7 +47,7 @@ class PendingRequest {
 };
 
 // A pipelined CQL connection. Ownership: the core that opened it.
-class Connection {
+class Connection final : private DatagramChannel::Owner {
  public:
   using EventHandler = std::function<void(const protocol::ServerEvent&)>;
 
@@ -55,6 +56,9 @@ class Connection {
                                                         protocol::Credentials credentials,
                                                         MonotonicTime deadline);
   explicit Connection(Socket socket);
+
+  // Lets partition reads travel as datagrams, if the server supports that. Call at most once.
+  void enable_datagrams(std::shared_ptr<DatagramSocketPool> sockets, bool is_encrypted);
 
   bool is_open() const { return socket_.is_open(); }
   bool accepts_requests() const { return is_open() && !is_draining_; }
@@ -106,6 +110,11 @@ class Connection {
   Task<Result<protocol::SupportedOptions>> fetch_options(MonotonicTime deadline);
   Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body);
   void close_if_drained();
+  // Requires a free stream id.
+  int16_t allocate_stream(const Stream& stream);
+  void request_grant() override;
+  void resend_frame(Bytes frame) override { socket_.get_output().append(frame); }
+  void handle_datagram_response(const protocol::FrameHeader& header, Bytes body) override;
 
   Socket socket_;
   const SocketAddress address_;
@@ -121,6 +130,9 @@ class Connection {
   MonotonicTime last_progress_time_;
   std::shared_ptr<CoreScore> score_ = std::make_shared<CoreScore>();
   EventHandler event_handler_;
+  bool has_server_datagrams_ = false;
+  std::optional<int16_t> grant_stream_;  // Of the channel's request in flight.
+  std::unique_ptr<DatagramChannel> channel_;
 };
 
 }  // namespace widecore::client

@@ -8,6 +8,7 @@ Task<Result<std::shared_ptr<Connector>>> Connector::create(SessionOptions option
   auto connector = std::make_shared<Connector>();
   connector->credentials_ = {std::move(options.username), std::move(options.password)};
   connector->timeout_ = options.connect_timeout;
+  if (options.uses_datagrams) connector->datagram_sockets_ = std::make_shared<DatagramSocketPool>();
   if (!options.tls_ca_file.empty()) {
     CO_ASSIGN_OR_RETURN(security::TlsCredentials credentials,
                         co_await security::load_tls_credentials({.ca_file = options.tls_ca_file}));
@@ -30,6 +31,7 @@ Task<Result<std::shared_ptr<Connection>>> Connector::open_connection(
     connection->close();
     co_return std::unexpected(std::move(result.error()));
   }
+  if (datagram_sockets_) connection->enable_datagrams(datagram_sockets_, tls_.has_value());
   co_return connection;
 }
 

@@ -29,6 +29,7 @@ class Connector {
   protocol::Credentials credentials_;
   Duration timeout_{};
   std::optional<security::TlsContext> tls_;
+  std::shared_ptr<DatagramSocketPool> datagram_sockets_;  // Null if datagrams are disabled.
   std::optional<std::string> cluster_name_;
   std::optional<uint64_t> cluster_id_;
 };

@@ -27,6 +27,9 @@ struct SessionOptions {
   bool prefers_one_replica = true;
   // Sends the reads of a key that the server reports as hot to all cores of all its replicas.
   bool spreads_hot_keys = true;
+  // Sends lookups as UDP datagrams where the network passes them, which costs the server less. They
+  // are encrypted if the connections are.
+  bool uses_datagrams = true;
   Duration connect_timeout = 2s;
   // A connection with outstanding requests and no response for this long is replaced.
   Duration max_silence = 30s;

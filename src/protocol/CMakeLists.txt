@@ -1,1 +1,1 @@
-add_widecore_module(protocol widecore_model lz4)
+add_widecore_module(protocol widecore_model widecore_security lz4)

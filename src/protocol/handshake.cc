@@ -19,6 +19,7 @@ constexpr const char* kRateLimitErrorKey = "SCYLLA_RATE_LIMIT_ERROR";
 constexpr const char* kHotKeyHintKey = "WIDECORE_HOT_KEY_HINT";
 constexpr const char* kClusterIdKey = "WIDECORE_CLUSTER_ID";
 constexpr const char* kClockKey = "WIDECORE_CLOCK_US";
+constexpr const char* kDatagramsKey = "WIDECORE_DATAGRAMS_V1";
 // Both the STARTUP option and the event type.
 constexpr const char* kDrainNoticeKey = "WIDECORE_DRAIN_NOTICE";
 constexpr std::string_view kErrorCodePrefix = "ERROR_CODE=";
@@ -66,6 +67,7 @@ void append_supported_frame(ByteBuffer& output, int16_t stream, const SupportedO
   }
   if (options.cluster_id) map[kClusterIdKey] = {std::to_string(*options.cluster_id)};
   if (options.clock_microseconds) map[kClockKey] = {std::to_string(*options.clock_microseconds)};
+  if (options.has_datagram_channels) map[kDatagramsKey] = {""};
   const size_t offset = begin_response_frame(output, stream, Opcode::supported);
   append_string_multimap(output, map);
   finish_frame(output, offset);
@@ -79,6 +81,7 @@ Result<SupportedOptions> decode_supported(Bytes body) {
   options.rate_limit_error_code = find_number<int32_t>(map, kRateLimitErrorKey, kErrorCodePrefix);
   options.cluster_id = find_number<uint64_t>(map, kClusterIdKey);
   options.clock_microseconds = find_number<int64_t>(map, kClockKey);
+  options.has_datagram_channels = map.contains(kDatagramsKey);
   const auto shard = find_number<uint32_t>(map, kShardKey);
   const auto shard_count = find_number<uint32_t>(map, kShardCountKey);
   const auto ignored_msb_count = find_number<uint32_t>(map, kIgnoredMsbCountKey);

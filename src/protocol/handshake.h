@@ -36,6 +36,7 @@ struct SupportedOptions {
   std::optional<uint64_t> cluster_id{};
   // The server's monotonic clock, which is valid for this connection only.
   std::optional<int64_t> clock_microseconds{};
+  bool has_datagram_channels = false;  // See protocol/datagram.h.
 };
 
 struct StartupOptions {

@@ -78,6 +78,9 @@ std::vector<Setting> build_settings() {
                      "The CQL port. Drivers need it to be equal on all nodes."),
       define_setting("shard_aware_port", &C::shard_aware_port,
                      "The CQL port on which the source port selects the core. 0 disables it."),
+      define_setting(
+          "cql_datagram_port", &C::cql_datagram_port, 0, 64000,
+          "Core N takes the C++ client's lookups on this UDP port plus N. 0 disables it."),
       define_setting("internode_port", &C::internode_port, 1, UINT16_MAX,
                      "The port for other nodes."),
       define_setting("http_port", &C::http_port, 1, UINT16_MAX,

@@ -35,6 +35,7 @@ struct Configuration {
   std::optional<IpAddress> advertised_address;
   uint16_t cql_port = 9042;
   uint16_t shard_aware_port = 19042;
+  uint16_t cql_datagram_port = 19042;
   uint16_t internode_port = 7000;
   uint16_t http_port = 9180;
 

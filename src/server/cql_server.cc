@@ -16,8 +16,10 @@ constexpr Duration kMaxCloseDelay = 1s;
 }  // namespace
 
 CqlServer::CqlServer(cql::QueryProcessor& processor, cluster::ClusterService& cluster,
-                     replication::HotKeyMonitor& hot_keys, CqlServerOptions options)
-    : services_(processor, cluster, hot_keys, options) {
+                     replication::HotKeyMonitor& hot_keys, CqlServerOptions options,
+                     uint16_t datagram_port)
+    : services_(processor, cluster, hot_keys, options),
+      datagrams_(datagram_port, options.tls != nullptr) {
   services_.pause_detector.set_pause_handler([this](MonotonicTime start_time) {
     for (CqlConnection* connection : connections_) {
       connection->get_arrival_tracker().record_pause(start_time);
@@ -33,7 +35,7 @@ Task<> CqlServer::serve_connection(AcceptedConnection accepted, const PendingLog
   Result<Socket> socket = co_await open_server_socket(std::move(accepted), services_.options.tls);
   if (!socket) services_.metrics.protocol_errors.increment();
   if (!socket || services_.refusal_scope != RefusalScope::none) co_return;
-  CqlConnection connection(services_, std::move(*socket));
+  CqlConnection connection(services_, datagrams_, std::move(*socket));
   connection.index_in_server = connections_.size();
   connections_.push_back(&connection);
   co_await connection.serve_frames(pending_login);

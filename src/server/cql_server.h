@@ -4,6 +4,7 @@
 
 #include "cql/system/node_inspector.h"
 #include "protocol/event.h"
+#include "server/connection/datagram_server.h"
 #include "server/connection/request_services.h"
 
 namespace widecore::server {
@@ -15,8 +16,9 @@ struct PendingLogin;
 // Ownership: the constructing core, until the process ends.
 class CqlServer {
  public:
+  // `datagram_port` is this core's UDP port, or 0.
   CqlServer(cql::QueryProcessor& processor, cluster::ClusterService& cluster,
-            replication::HotKeyMonitor& hot_keys, CqlServerOptions options);
+            replication::HotKeyMonitor& hot_keys, CqlServerOptions options, uint16_t datagram_port);
 
   // Adopts `accepted` on this core, and completes when it is closed and its requests have ended.
   Task<> serve_connection(AcceptedConnection accepted, const PendingLogin& pending_login);
@@ -35,6 +37,7 @@ class CqlServer {
 
  private:
   RequestServices services_;
+  DatagramServer datagrams_;
   std::vector<CqlConnection*> connections_;  // Each connection knows its index.
 };
 

@@ -241,7 +241,8 @@ void create_client_services(Node& node) {
           .authenticator = services.security->authenticator.get(),
           .tls = configuration.cql_tls ? services.security->tls.get() : nullptr,
           .slow_request_threshold = configuration.slow_request_threshold_ms,
-          .table_metrics = services.table_metrics.get()});
+          .table_metrics = services.table_metrics.get()},
+      configuration.cql_datagram_port == 0 ? 0 : configuration.cql_datagram_port + get_core_id());
   publish_cluster_events(cluster, *services.cql_server);
 }
 

@@ -285,9 +285,12 @@ void add_client_options(CLI::App& command, BenchOptions& options) {
       [&session] {
         session.prefers_one_replica = false;
         session.spreads_hot_keys = false;
+        session.uses_datagrams = false;
         session.min_hedge_delay.reset();
       },
-      "Send to a random replica and never hedge, as stock drivers do");
+      "Send to a random replica over TCP and never hedge, as stock drivers do");
+  command.add_flag_callback(
+      "--no-datagrams", [&session] { session.uses_datagrams = false; }, "Send lookups over TCP");
   command.add_flag_callback(
       "--no-spreading", [&session] { session.spreads_hot_keys = false; },
       "Send all reads of a hot key to one core");

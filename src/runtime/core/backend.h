@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "runtime/cross_core.h"
+#include "runtime/datagram_socket.h"
 #include "runtime/file.h"
 #include "runtime/socket.h"
 
@@ -101,6 +102,18 @@ class ListenerHandle {
   SocketAddress address;
 };
 
+// A bound UDP socket. Destruction closes it.
+class DatagramTransport {
+ public:
+  virtual ~DatagramTransport() = default;
+
+  // `bytes` holds the runs in order, and is needed only during the call.
+  virtual void send_datagrams(std::span<const DatagramRun> runs, Bytes bytes) = 0;
+
+  SocketAddress address;
+  size_t receive_buffer_bytes = 0;
+};
+
 class NetworkDriver {
  public:
   virtual ~NetworkDriver() = default;
@@ -109,6 +122,10 @@ class NetworkDriver {
   virtual Task<SystemResult<std::unique_ptr<UnattachedSocket>>> connect_to(
       SocketAddress destination, ConnectOptions options) = 0;
   virtual Task<std::optional<IpAddress>> resolve_name(std::string host) = 0;
+  // The transport passes its input to `receiver`.
+  virtual SystemResult<std::unique_ptr<DatagramTransport>> open_datagram_transport(
+      const SocketAddress& address, DatagramSocket& receiver) = 0;
+  virtual uint64_t generate_secret_token() = 0;
 };
 
 // One core's environment. It drives the core's loop.

@@ -57,9 +57,16 @@ void Core::schedule_flush(SocketStream& stream) {
   sockets_to_flush_.push_back(stream);
 }
 
+void Core::schedule_flush(DatagramSocket& socket) {
+  if (this != current_core) [[unlikely]]
+    backend_.handle_external_wakeup();
+  datagram_sockets_to_flush_.push_back(socket);
+}
+
 bool Core::has_ready_work() const {
   return foreground_task_count_ > 0 || !admission_tasks_.empty() || !phase_end_tasks_.empty() ||
-         background_task_count_ > 0 || !sockets_to_flush_.empty();
+         background_task_count_ > 0 || !sockets_to_flush_.empty() ||
+         !datagram_sockets_to_flush_.empty();
 }
 
 void Core::run_task(ReadyTask task) {
@@ -145,6 +152,9 @@ size_t Core::flush_sockets() {
   size_t socket_count = 0;
   for (; !sockets_to_flush_.empty() && !is_stopped_; ++socket_count) {
     sockets_to_flush_.pop_front().flush_output();
+  }
+  for (; !datagram_sockets_to_flush_.empty() && !is_stopped_; ++socket_count) {
+    datagram_sockets_to_flush_.pop_front().flush_output();
   }
   has_run_foreground_ |= socket_count > 0;
   return socket_count;

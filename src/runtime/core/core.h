@@ -62,6 +62,7 @@ class Core {
            !should_yield();
   }
   void schedule_flush(SocketStream& stream);
+  void schedule_flush(DatagramSocket& socket);
   void schedule_timer(Timer& timer) { timers_.insert_timer(timer); }
   bool should_yield() {
     if (!is_slice_expired_) {
@@ -114,6 +115,7 @@ class Core {
   bool is_stopped_ = false;
   TimerQueue timers_;
   IntrusiveList<SocketStream> sockets_to_flush_;
+  IntrusiveList<DatagramSocket> datagram_sockets_to_flush_;
 
   std::array<ClassQueue, kSchedulingClassCount> queues_;
   size_t foreground_task_count_ = 0;

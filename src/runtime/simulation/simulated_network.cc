@@ -68,6 +68,8 @@ std::optional<IpAddress> SimulatedNetwork::find_host_address(std::string_view na
 }
 
 void SimulatedNetwork::close_host_sockets(SimulatedHost& host) {
+  for (const auto& [number, port] : std::exchange(host.datagram_ports, {}))
+    port->receiver = nullptr;
   while (!host.listening_ports.empty()) close_port(host, host.listening_ports.begin()->first);
   for (const EndpointPointer& endpoint : list_open_endpoints(host)) close_endpoint(*endpoint);
 }
@@ -169,14 +171,42 @@ void SimulatedNetwork::close_port(SimulatedHost& host, uint16_t port_number) {
     close_endpoint(*endpoint);
 }
 
-void SimulatedNetwork::send_segment(SimulatedEndpoint& source, SegmentType type, Bytes bytes) {
+Duration SimulatedNetwork::draw_latency(const SimulatedHost& source,
+                                        const SimulatedHost& destination) {
   Duration latency = events_.draw_duration(options.min_latency, options.max_latency) +
-                     find_link(*source.host, *source.peer->host).delay;
+                     find_link(source, destination).delay;
   if (options.spike_probability > 0 && events_.get_random().draw_bool(options.spike_probability)) {
     latency += events_.draw_duration({}, options.max_spike);
   }
+  return latency;
+}
+
+void SimulatedNetwork::send_datagram(const SimulatedHost& host, const Datagram& datagram,
+                                     const SocketAddress& destination) {
+  events_.trace_bytes(datagram.payload);
+  const auto entry = hosts_.find(is_loopback(destination.ip) ? host.address : destination.ip);
+  Random& random = events_.get_random();
+  if (entry == hosts_.end() || random.draw_bool(options.spike_probability)) return;
+  const SimulatedHost& target = entry->second;
+  const auto deliver_datagram = [&host, &target, source = datagram.source,
+                                 number = destination.port,
+                                 payload = std::string(datagram.payload)] {
+    const auto port = target.datagram_ports.find(number);
+    if (target.is_powered && !find_link(host, target).is_blocked &&
+        port != target.datagram_ports.end()) {
+      port->second->receiver->deliver_datagram({source, payload});
+    }
+  };
+  for (int copy_count = random.draw_bool(options.spike_probability) ? 2 : 1; copy_count > 0;
+       --copy_count) {
+    events_.schedule_after(draw_latency(host, target), deliver_datagram);
+  }
+}
+
+void SimulatedNetwork::send_segment(SimulatedEndpoint& source, SegmentType type, Bytes bytes) {
   source.peer->segments_in_flight.push_back(
-      {type, std::string(bytes), events_.get_time() + latency});
+      {type, std::string(bytes),
+       events_.get_time() + draw_latency(*source.host, *source.peer->host)});
   if (!source.peer->is_delivery_scheduled) schedule_delivery(*source.peer);
 }
 

@@ -51,6 +51,10 @@ struct SimulatedPort {
   bool is_closed = false;
 };
 
+struct SimulatedDatagramPort {
+  DatagramSocket* receiver = nullptr;  // Null once the port is closed.
+};
+
 struct SimulatedHost {
   struct Link {
     bool is_blocked = false;
@@ -62,12 +66,14 @@ struct SimulatedHost {
   bool is_powered = true;
   uint16_t next_ephemeral_port = 32768;
   std::map<uint16_t, std::shared_ptr<SimulatedPort>> listening_ports;
+  std::map<uint16_t, std::shared_ptr<SimulatedDatagramPort>> datagram_ports;
   std::vector<std::weak_ptr<SimulatedEndpoint>> endpoints;
   std::map<IpAddress, Link> incoming_links;        // By source; absent if healthy.
   std::vector<EndpointPointer> blocked_endpoints;  // Their next segment cannot be delivered.
 };
 
-// Ordered, reliable byte streams between hosts, with latency, flow control and faults.
+// Ordered, reliable byte streams and unreliable datagrams between hosts, with latency, flow control
+// and faults.
 class SimulatedNetwork {
  public:
   explicit SimulatedNetwork(EventQueue& events) : events_(events) {}
@@ -102,9 +108,16 @@ class SimulatedNetwork {
   void close_port(SimulatedHost& host, uint16_t port_number);
   uint16_t allocate_port(SimulatedHost& host);
 
+  // A latency spike of a stream stands for a retransmission. So a datagram is lost, and duplicated,
+  // with NetworkOptions::spike_probability.
+  void send_datagram(const SimulatedHost& host, const Datagram& datagram,
+                     const SocketAddress& destination);
+  uint64_t draw_token() { return events_.get_random()(); }
+
  private:
   using SegmentType = SimulatedEndpoint::SegmentType;
 
+  Duration draw_latency(const SimulatedHost& source, const SimulatedHost& destination);
   void send_segment(SimulatedEndpoint& source, SegmentType type, Bytes bytes = {});
   void schedule_delivery(SimulatedEndpoint& endpoint);
   void deliver_segments(const EndpointPointer& endpoint);

@@ -129,7 +129,48 @@ class SimulatedListener final : public ListenerHandle {
   const std::shared_ptr<SimulatedPort> port_ = std::make_shared<SimulatedPort>();
 };
 
+class SimulatedDatagramTransport final : public DatagramTransport {
+ public:
+  SimulatedDatagramTransport(SimulatedNetwork& network, SimulatedHost& host,
+                             const SocketAddress& bound, DatagramSocket& receiver)
+      : network_(network), host_(host), port_(std::make_shared<SimulatedDatagramPort>(&receiver)) {
+    address = bound;
+    receive_buffer_bytes = 416_KiB;  // What Linux allows by default.
+    host_.datagram_ports[address.port] = port_;
+  }
+  ~SimulatedDatagramTransport() override {
+    if (port_->receiver != nullptr) host_.datagram_ports.erase(address.port);
+  }
+
+  void send_datagrams(std::span<const DatagramRun> runs, Bytes bytes) override {
+    if (port_->receiver == nullptr) return;
+    const SocketAddress source{address.ip.is_wildcard() ? host_.address : address.ip, address.port};
+    for (const DatagramRun& run : runs) {
+      for (size_t offset = 0; offset < run.size; offset += kMaxDatagramSize) {
+        const Bytes payload = bytes.substr(offset, std::min(kMaxDatagramSize, run.size - offset));
+        network_.send_datagram(host_, {source, payload}, run.destination);
+      }
+      bytes.remove_prefix(run.size);
+    }
+  }
+
+ private:
+  SimulatedNetwork& network_;
+  SimulatedHost& host_;
+  const std::shared_ptr<SimulatedDatagramPort> port_;
+};
+
 }  // namespace
+
+SystemResult<std::unique_ptr<DatagramTransport>> SimulatedNetworkDriver::open_datagram_transport(
+    const SocketAddress& address, DatagramSocket& receiver) {
+  const uint16_t port = address.port != 0 ? address.port : network_.allocate_port(host_);
+  if (host_.datagram_ports.contains(port)) return std::unexpected(EADDRINUSE);
+  return std::make_unique<SimulatedDatagramTransport>(network_, host_,
+                                                      SocketAddress{address.ip, port}, receiver);
+}
+
+uint64_t SimulatedNetworkDriver::generate_secret_token() { return network_.draw_token(); }
 
 SystemResult<std::unique_ptr<ListenerHandle>> SimulatedNetworkDriver::listen_on(
     const SocketAddress& address) {

@@ -15,6 +15,9 @@ class SimulatedNetworkDriver final : public NetworkDriver {
   Task<SystemResult<std::unique_ptr<UnattachedSocket>>> connect_to(SocketAddress destination,
                                                                    ConnectOptions options) override;
   Task<std::optional<IpAddress>> resolve_name(std::string host) override;
+  SystemResult<std::unique_ptr<DatagramTransport>> open_datagram_transport(
+      const SocketAddress& address, DatagramSocket& receiver) override;
+  uint64_t generate_secret_token() override;
 
  private:
   SimulatedNetwork& network_;

@@ -9,7 +9,7 @@
 #include <cstring>
 
 #include "runtime/core/core.h"
-#include "runtime/uring/file_descriptor.h"
+#include "runtime/uring/native_socket.h"
 
 namespace widecore {
 namespace {
@@ -22,60 +22,15 @@ constexpr size_t kMinResetInputBytes = 32_KiB;
 // TCP_ESTABLISHED of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
 constexpr uint8_t kTcpStateEstablished = 1;
 
-struct NativeAddress {
-  NativeAddress() = default;
-  explicit NativeAddress(const SocketAddress& address) {
-    if (address.ip.is_ipv6) {
-      ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
-      std::memcpy(&ipv6.sin6_addr, address.ip.bytes.data(), sizeof(ipv6.sin6_addr));
-    } else {
-      ipv4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
-      std::memcpy(&ipv4.sin_addr, address.ip.bytes.data(), sizeof(ipv4.sin_addr));
-      size = sizeof(ipv4);
-    }
-  }
-
-  SocketAddress decode_address() const {
-    const Bytes ip = generic.sa_family == AF_INET6
-                         ? Bytes(reinterpret_cast<const char*>(&ipv6.sin6_addr), 16)
-                         : Bytes(reinterpret_cast<const char*>(&ipv4.sin_addr), 4);
-    return {*decode_ip_address(ip), ntohs(ipv4.sin_port)};
-  }
-
-  union {
-    sockaddr_in6 ipv6{};
-    sockaddr_in ipv4;
-    sockaddr generic;
-  };
-  socklen_t size = sizeof(sockaddr_in6);
-};
-
-void enable_option(const FileDescriptor& socket, int level, int option) {
-  const int value = 1;
-  setsockopt(socket.get(), level, option, &value, sizeof(value));
-}
-
 // Accepted sockets inherit the options of their listener.
 SystemResult<FileDescriptor> create_socket(const IpAddress& address) {
   FileDescriptor descriptor(
       socket(address.is_ipv6 ? AF_INET6 : AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!descriptor.is_valid()) return std::unexpected(errno);
-  enable_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
-  enable_option(descriptor, SOL_SOCKET, SO_KEEPALIVE);
-  enable_option(descriptor, SOL_SOCKET, SO_REUSEADDR);
+  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
+  set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE);
+  set_option(descriptor, SOL_SOCKET, SO_REUSEADDR);
   return descriptor;
-}
-
-SystemResult<> bind_socket(const FileDescriptor& socket, const SocketAddress& address) {
-  const NativeAddress native(address);
-  if (bind(socket.get(), &native.generic, native.size) < 0) return std::unexpected(errno);
-  return {};
-}
-
-SocketAddress get_bound_address(const FileDescriptor& socket) {
-  NativeAddress native;
-  getsockname(socket.get(), &native.generic, &native.size);
-  return native.decode_address();
 }
 
 UringNetworkDriver& get_current_driver() {
@@ -285,7 +240,7 @@ Task<SystemResult<std::unique_ptr<UnattachedSocket>>> UringNetworkDriver::connec
   if (options.source) {
     if (options.source->ip.is_wildcard()) options.source->ip.is_ipv6 = destination.ip.is_ipv6;
     // Port 0 is then assigned by connect(), which can share a port between destinations.
-    enable_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
+    set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
     CO_RETURN_IF_ERROR(bind_socket(socket, *options.source));
   }
   const NativeAddress native(destination);

@@ -6,7 +6,7 @@
 
 namespace widecore {
 
-// TCP on the core's io_uring: one multishot receive and at most one send per connection.
+// Sockets on the core's io_uring: one multishot receive and at most one send per connection.
 class UringNetworkDriver final : public NetworkDriver {
  public:
   struct Statistics {
@@ -22,6 +22,9 @@ class UringNetworkDriver final : public NetworkDriver {
   Task<SystemResult<std::unique_ptr<UnattachedSocket>>> connect_to(SocketAddress destination,
                                                                    ConnectOptions options) override;
   Task<std::optional<IpAddress>> resolve_name(std::string host) override;
+  SystemResult<std::unique_ptr<DatagramTransport>> open_datagram_transport(
+      const SocketAddress& address, DatagramSocket& receiver) override;
+  uint64_t generate_secret_token() override;
 
   IoRing& get_ring() { return ring_; }
   Statistics& get_statistics() { return statistics_; }

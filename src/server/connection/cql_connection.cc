@@ -6,6 +6,7 @@
 #include "cluster/cluster_service.h"
 #include "cql/access/authorization.h"
 #include "cql/execution/pause_detector.h"
+#include "cql/query_processor.h"
 
 namespace widecore::server {
 namespace {
@@ -25,8 +26,9 @@ constexpr bool kIsHandshakeReadAheadDisabled = true;
 
 }  // namespace
 
-CqlConnection::CqlConnection(RequestServices& services, Socket socket)
+CqlConnection::CqlConnection(RequestServices& services, DatagramServer& datagrams, Socket socket)
     : services_(services),
+      datagrams_(datagrams),
       socket_(std::move(socket)),
       handshake_(socket_, services.cluster, services.options.authenticator),
       writer_(socket_, handshake_.get_startup_options(), services.metrics,
@@ -39,6 +41,7 @@ CqlConnection::CqlConnection(RequestServices& services, Socket socket)
 
 Task<> CqlConnection::serve_frames(const PendingLogin& pending_login) {
   co_await read_frames(pending_login);
+  if (channel_) channel_->close_channel();
   std::atomic_ref(handshake_.get_session().has_input_ended).store(true);
   co_await executor_.wait_until_idle();
   writer_.send_rejections();
@@ -132,14 +135,19 @@ Result<> CqlConnection::handle_frame(std::unique_ptr<QueuedRequest> request) {
 Result<> CqlConnection::handle_control_message(const FrameHeader& header, Bytes message) {
   if (header.opcode == Opcode::options) {
     const Uuid& cluster_id = services_.cluster.get_metadata()->get_topology().cluster_id;
-    protocol::append_supported_frame(socket_.get_output(), header.stream,
-                                     {services_.options.sharding, protocol::kRateLimitErrorCode,
-                                      compute_hash(format_uuid(cluster_id)),
-                                      to_microseconds(get_monotonic_time().time_since_epoch())});
+    protocol::append_supported_frame(
+        socket_.get_output(), header.stream,
+        {services_.options.sharding, protocol::kRateLimitErrorCode,
+         compute_hash(format_uuid(cluster_id)),
+         to_microseconds(get_monotonic_time().time_since_epoch()), datagrams_.is_enabled()});
     return {};
   }
   if (!handshake_.is_complete()) return handshake_.handle_message(header, message);
   if (header.opcode == Opcode::register_events) return handle_register(header.stream, message);
+  if (header.opcode == protocol::kOpenChannelOpcode) {
+    open_datagram_channel(header.stream);
+    return {};
+  }
   return make_error(ErrorCode::protocol_error, "unexpected opcode {:#04x} after STARTUP",
                     std::to_underlying(header.opcode));
 }
@@ -151,6 +159,37 @@ Result<> CqlConnection::handle_register(int16_t stream, Bytes message) {
   subscriptions_.schema_changes |= added.schema_changes;
   protocol::begin_response_frame(socket_.get_output(), stream, Opcode::ready);
   return {};
+}
+
+void CqlConnection::open_datagram_channel(int16_t stream) {
+  if (!channel_) {
+    DatagramChannel::RequestHandler& handler = *this;
+    channel_ = std::make_unique<DatagramChannel>(
+        datagrams_, handler, socket_.get_local_address().ip, socket_.get_remote_address().ip);
+    writer_.set_datagram_channel(*channel_);
+  }
+  // The client repeats each request that is neither answered before the grant nor listed in it.
+  writer_.send_rejections();
+  protocol::append_grant_frame(socket_.get_output(), stream, channel_->reopen_channel());
+  socket_.expedite_output();
+}
+
+// Only lookups are safe to repeat, and need no arrival time. The connection reports any error.
+bool CqlConnection::handle_datagram_request(const FrameHeader& header, Bytes body) {
+  services_.pause_detector.record_activity();
+  ByteReader reader(body);
+  if (header.opcode != Opcode::execute || header.flags != 0 ||
+      services_.processor.find_statement_kind(protocol::read_string(reader)) !=
+          cql::StatementKind::lookup ||
+      !handshake_.check_password() || !executor_.can_accept_request()) {
+    return false;
+  }
+  auto request = std::make_unique<QueuedRequest>();
+  request->header = header;
+  request->socket_arrival = {get_cached_time(), get_cached_time()};
+  request->body.assign(body);
+  executor_.submit_request(std::move(request));
+  return true;
 }
 
 void CqlConnection::send_event(const protocol::ServerEvent& event) {

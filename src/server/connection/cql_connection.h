@@ -2,6 +2,7 @@
 
 #include "protocol/event.h"
 #include "server/admission/arrival_tracker.h"
+#include "server/connection/datagram_server.h"
 #include "server/connection/pending_login.h"
 #include "server/connection/request_executor.h"
 
@@ -9,9 +10,9 @@ namespace widecore::server {
 
 // One client connection: it reads frames, and passes each to the handshake or to the executor.
 // Ownership: the core of its RequestServices.
-class CqlConnection {
+class CqlConnection final : private DatagramChannel::RequestHandler {
  public:
-  CqlConnection(RequestServices& services, Socket socket);
+  CqlConnection(RequestServices& services, DatagramServer& datagrams, Socket socket);
 
   // Completes when the connection has ended and none of its requests is in flight.
   Task<> serve_frames(const PendingLogin& pending_login);
@@ -35,9 +36,13 @@ class CqlConnection {
   Result<> handle_frame(std::unique_ptr<QueuedRequest> request);
   Result<> handle_control_message(const protocol::FrameHeader& header, Bytes message);
   Result<> handle_register(int16_t stream, Bytes message);
+  void open_datagram_channel(int16_t stream);
+  bool handle_datagram_request(const protocol::FrameHeader& header, Bytes body) override;
 
   RequestServices& services_;
+  DatagramServer& datagrams_;
   Socket socket_;
+  std::unique_ptr<DatagramChannel> channel_;  // Null until the client asks for one.
   ArrivalTracker arrivals_{socket_};
   Handshake handshake_;
   ResponseWriter writer_;

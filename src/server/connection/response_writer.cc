@@ -4,6 +4,7 @@
 
 #include "protocol/error.h"
 #include "protocol/frame.h"
+#include "server/connection/datagram_server.h"
 
 namespace widecore::server {
 namespace {
@@ -17,6 +18,8 @@ constexpr size_t kMaxRejectionBatchBytes = 16_KiB;
 // Smaller responses gain little from compression, and larger ones would exceed a time slice.
 constexpr size_t kMinCompressedSize = 1_KiB;
 constexpr size_t kMaxCompressedSize = 64_KiB;
+// Leaves room for the frame header, a hint, and the growth of incompressible rows.
+constexpr size_t kMaxDatagramBodySize = protocol::kMaxDatagramResponseSize - 256;
 
 }  // namespace
 
@@ -45,15 +48,24 @@ void ResponseWriter::set_batching_interval(Duration interval) {
 }
 
 void ResponseWriter::send_result(int16_t stream, const cql::Response& response) {
-  const size_t size = response.body.size();
   ++response_count_;
+  const auto request = channel_ != nullptr ? channel_->take_request(stream) : std::nullopt;
+  if (request && response.body.size() <= kMaxDatagramBodySize && response.warnings.empty()) {
+    append_result(channel_->begin_response(), stream, response);
+    return channel_->send_response(*request);
+  }
+  send_rejections();
+  append_result(socket_.get_output(), stream, response);
+}
+
+void ResponseWriter::append_result(ByteBuffer& output, int16_t stream,
+                                   const cql::Response& response) const {
+  const size_t size = response.body.size();
   const bool has_warnings = !response.warnings.empty();
   const bool has_hint = (response.is_partition_hot || response.is_replica_behind) &&
                         startup_options_.accepts_hot_key_hint;
   const bool is_compressed = startup_options_.uses_lz4 && !has_warnings && !has_hint &&
                              size >= kMinCompressedSize && size <= kMaxCompressedSize;
-  send_rejections();
-  ByteBuffer& output = socket_.get_output();
   const size_t offset = protocol::begin_response_frame(
       output, stream, protocol::Opcode::result,
       (has_warnings ? protocol::kWarningFlag : 0) | (has_hint ? protocol::kCustomPayloadFlag : 0) |
@@ -75,6 +87,7 @@ void ResponseWriter::send_result(int16_t stream, const cql::Response& response) 
 void ResponseWriter::send_error(int16_t stream, const Error& error,
                                 protocol::ErrorContext context) {
   metrics_.request_errors.increment();
+  if (channel_ != nullptr) channel_->take_request(stream);
   if (error.code == ErrorCode::protocol_error) metrics_.protocol_errors.increment();
   context.accepts_rate_limit_error = startup_options_.accepts_rate_limit_error;
   protocol::append_error_frame(socket_.get_output(), stream, error, context);
@@ -88,6 +101,7 @@ void ResponseWriter::expedite_read_response(MonotonicTime start_time, bool has_u
 
 void ResponseWriter::add_rejection(int16_t stream, Bytes rejection) {
   metrics_.request_errors.increment();
+  if (channel_ != nullptr) channel_->take_request(stream);
   protocol::append_frame_copy(rejections_, stream, rejection);
   if (rejections_.size() >= kMaxRejectionBatchBytes) send_rejections();
   ++response_count_;

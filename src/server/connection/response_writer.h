@@ -8,6 +8,8 @@
 
 namespace widecore::server {
 
+class DatagramChannel;
+
 // Returns the batching interval of a connection whose requests are shed, and which had
 // `response_count` responses in the last interval between sends of rejections. It is random,
 // because connections that were read together would exceed the target delay, and then leave the
@@ -20,6 +22,9 @@ class ResponseWriter {
   // `startup_options` may change until the handshake is complete.
   ResponseWriter(Socket& socket, const protocol::StartupOptions& startup_options,
                  const CqlMetrics& metrics, Duration batching_interval);
+
+  // Results of the channel's requests are sent through it if they fit. It must outlive this object.
+  void set_datagram_channel(DatagramChannel& channel) { channel_ = &channel; }
 
   void send_result(int16_t stream, const cql::Response& response);
   void send_error(int16_t stream, const Error& error, protocol::ErrorContext context = {});
@@ -34,10 +39,12 @@ class ResponseWriter {
   void record_overload() { is_overloaded_ = true; }
 
  private:
+  void append_result(ByteBuffer& output, int16_t stream, const cql::Response& response) const;
   void set_batching_interval(Duration interval);
   void end_rejection_interval();
 
   Socket& socket_;
+  DatagramChannel* channel_ = nullptr;
   const protocol::StartupOptions& startup_options_;
   const CqlMetrics& metrics_;
   const Duration normal_batching_interval_;
