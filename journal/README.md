@@ -23,6 +23,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Compaction by read role](design/compaction-by-read-role.md)
 - [Compaction: one run on disk, the rest in memory](design/compaction.md)
 - [A recursive-descent parser, and schema changes validated in the log](design/cql-parser.md)
+- [Lookups in datagrams](design/datagram-lookups.md)
 - [Noticing a rolled-back disk](design/disk-recovery.md)
 - [One disk scheduler and one backlog curve](design/disk-scheduler.md)
 - [Snapshots of dropped and truncated tables](design/dropped-tables.md)
@@ -68,6 +69,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Restarted voters, moves and suspensions](design/strict-voter-recovery.md)
 - [Metrics by table](design/table-metrics.md)
 - [The timestamp floor](design/timestamp-floor.md)
+- [TLS 1.3 records without SSL_read and SSL_write](design/tls-records.md)
 - [Token allocation](design/token-allocation.md)
 - [Keeping a replica group's tokens in its range](design/grouped-tokens.md)
 - [Moving ranges between nodes](design/topology-changes.md)

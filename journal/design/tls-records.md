@@ -1,0 +1,46 @@
+# TLS 1.3 records without SSL_read and SSL_write
+
+## Problem
+
+With 130 connections per core, TLS on both ports cost about 7 us per operation, although an operation encrypts only 1.5 KB. In a profile of 0.3.0,
+OpenSSL had a sixth of the busy samples. Each record passed OpenSSL's state machine, a memory BIO and a record buffer of its own connection, all of them
+cold, and each receive ended with a second `SSL_read` that found nothing.
+
+The encryption alone, in a small program with 260 cold contexts on a Xeon at 2.1 GHz and OpenSSL 3.0, in us per record:
+
+| Cipher | Interface | 100 bytes | 1,400 bytes |
+|---|---|---|---|
+| AES-256-GCM | EVP | 0.59 | 1.07 |
+| AES-256-GCM | The provider's functions, called directly | 0.42 | 0.88 |
+| AES-128-GCM | EVP | 0.54 | 0.92 |
+
+So a request and its response need 1.7 us, and their share of the internode records about 0.5 us more.
+
+## Options
+
+- **Kernel TLS** needs a module that the test machines lack.
+- **Another TLS library.** Debian has no build of BoringSSL or s2n for general use.
+- **The provider's functions** would save 0.4 us per operation by skipping EVP's parameter lookups, through an interface that few applications use. Not built.
+- **Preferring AES-128** would save 0.2 us, and override the choice of clients. Not built.
+- **Encrypting inside the transport's stream** would save two task switches and a copy. It was rejected on paper, because decryption would run in
+  a completion handler, which cannot yield.
+- **The record protocol of TLS 1.3, written here on OpenSSL's ciphers.** Chosen. OpenSSL still does the handshake, and all cryptography.
+
+The record layer takes the traffic secrets from OpenSSL's key log callback, as users of kernel TLS did before OpenSSL supported it, and then frees the `SSL` object with its buffers.
+It handles padding, alerts, key updates and tickets. TLS 1.2, AES-CCM and clients that limit the fragment size keep OpenSSL's record layer, behind the same interface.
+
+## Result
+
+Two clusters of six one-core nodes ran `bid-lookup-cached` side by side on an otherwise idle EPYC machine, at 25,000 operations/s and 130 connections per core. One had TLS on both ports. Each row is one pair of runs:
+
+| Lookups by | CPU per operation without TLS, us | With TLS | Difference |
+|---|---|---|---|
+| TCP | 31.8 | 34.7 | 2.9 |
+| [Datagram](datagram-lookups.md) | 29.3 | 30.7 | 1.4 |
+
+The differences understate the work a little, because a busier core batches more.
+
+## Costs
+
+About 200 lines of security-relevant protocol code are now ours. `RecordLayerTest` runs them against OpenSSL's implementation, for each cipher and both roles.
+Like OpenSSL, they never update the sending key unasked.
