@@ -112,6 +112,13 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
   CO_RETURN_IF_ERROR(local_replica_.validate_command(reader, command));
   CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(command.key, request));
   const bool is_replica = directory_.is_local_node_replica(*map, command.key.token);
+  // An empty node has not fetched the purge state yet. The peers would refuse its read repairs,
+  // which can then count as dropped writes. The sender asks the next replica instead.
+  if (is_replica && !local_replica_.can_serve_reads(command.key) &&
+      local_replica_.get_purge_epoch(command.key) == 0) [[unlikely]] {
+    co_return make_error(ErrorCode::not_ready, "the replica is recovering token {}",
+                         command.key.token);
+  }
   const Result<ReadResult> result =
       co_await (is_replica ? reads_.coordinate_read(*map, command, options)
                            : forwarder_.forward_read(*map, command, options));

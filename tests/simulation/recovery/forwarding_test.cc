@@ -29,5 +29,32 @@ TEST_F(RestartedReplicaTest, ForwardedWriteSkipsAReplicaWithAnUnverifiedDisk) {
   write_all_keys(1, coordinator);
 }
 
+// The peers would refuse its read repairs, which it would then record as dropped writes.
+TEST_F(RestartedReplicaTest, EmptyReplicaCoordinatesNoForwardedReadWithoutThePurgeState) {
+  constexpr size_t kEmptied = 5;
+  start_datacenters(4, 3, make_settings(0, 3));
+  write_all_keys(1);
+  ASSERT_OK(synchronize_ring(0));
+  for (int key = 0; key < kKeyCount; ++key) {
+    write_to_store(4, std::to_string(key), make_partition(key, 2));
+  }
+  const NodeId emptied_id = get_node_id(kEmptied);
+  machines_[kEmptied]->cut_power();
+  SimulatedDisk& disk = machines_[kEmptied]->get_disk();
+  disk.wipe_contents();
+  disk.get_options().min_latency = disk.get_options().max_latency = 20ms;
+  simulation_.run_for(5s);
+  start_node(kEmptied);
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return first_cores_[0]->cluster->is_node_up(emptied_id); }, 1min));
+  for (int key = 0; key < kKeyCount; ++key)
+    ASSERT_OK(read_partition(0, key, ConsistencyLevel::quorum));
+  wait_for_recovery(kEmptied);
+  simulation_.run_for(5s);
+  for (const size_t index : {4, 6}) {
+    EXPECT_EQ(read_metric(index, "widecore_purge_refused_mutations_total"), 0);
+  }
+}
+
 }  // namespace
 }  // namespace widecore::replication
