@@ -55,7 +55,7 @@ struct Configuration {
   CpuList cpus;
   CpuList auxiliary_cpus;
   ByteSize memory_per_core{1_GiB};
-  uint32_t storage_memory_percent = 82;
+  uint32_t storage_memory_percent = 86;
   bool tiered_compaction = false;
   std::chrono::microseconds idle_poll_us{200};
   std::chrono::microseconds disk_batching_interval_us{300};
