@@ -63,6 +63,10 @@ shortens its batching intervals. On a machine that was saturated by builds, with
 
 A session's connections share one UDP socket, so these runs had fewer receiving sockets than a real fleet. Datagrams of different connections never share a send.
 
+**Faults on real processes,** in one run each over a veth pair: an MTU of 1,280 without segmentation offload, 2% loss of responses, a firewall that drops all datagrams from the start or from the middle of the run,
+and a frozen or killed node caused no error and no wrong answer. Two of about 27 short runs with datagrams, and none of 10 without, had a read p99 of 1 to 3 s. The machine had six times as many
+runnable threads as CPUs and a saturated disk. Sixteen of those runs were attempts to reproduce this, which failed, so the cause is unknown.
+
 ## Costs
 
 - A node has one more open port for each core.

@@ -160,3 +160,33 @@ One run of 4 s each on a quiet machine, as read p99 in ms and CPU per operation 
 - **Sixteen polling client threads slow the servers,** by up to 12% of their CPU time. The 32 CPUs are probably hyperthreads of the host, which was not verified.
   The fleet shape therefore uses ten. The generator kept its schedule in all these runs.
 - The busiest core had 90% load where the mean was 77%, so skew takes about a sixth of the rate.
+
+## Longer intervals and a minimum loop period: no gain at the peak
+
+At 20,000 operations/s per core, a batching factor of 2 had saved 13% of the CPU time, and a pause that makes each loop iteration last 200 us had saved 12%. Both were then tried where it matters: on twelve nodes of one core,
+with `bid-lookup-cached` at 38,000 operations/s per core, just past the highest rate that passes. Two rounds on an otherwise idle machine, whose noise is visible in the first row:
+
+| Variant | Late reads, % | CPU per operation, us |
+|---|---|---|
+| Unchanged | 15, 4.5 | 24.0, 22.7 |
+| Full intervals from 60% load, factor up to 1.6 | 9.1, 10 | 23.0, 22.9 |
+| Full intervals from 55% load, factor up to 2 | 8.8, 17 | 21.9, 22.9 |
+| `internode_send_interval_us` 1,000 | 17, 14 | |
+| Loop period of 100 us | 3.1, 5.0 | 21.6, 22.2 |
+| Loop period of 200 us | 32, 50 | 23.3, 23.8 |
+
+Longer intervals raised the median from 0.75 to 1.0 ms to 1.1 to 1.3 ms. The period of 100 us looked promising, so it ran again, side by side with the unchanged server on six nodes each. At 34,000 operations/s
+it took 24.9 and 25.5 us against 25.0 and 24.1, with 1.8 and 3.2% late reads against 1.3 and 0.6%.
+
+**Neither was kept. The wrong guess was that CPU time saved at medium load is capacity.** A loop that is nearly saturated has long iterations and a large factor already, so both changes only remove work
+that a core does because it has the time.
+
+## Empty acknowledgements: measured, not removed
+
+Linux sends an empty acknowledgement when a process has read two small segments without sending, and the socket holds no more receive memory. In a small program with 128 connections, that happened for 0.19 of the
+requests, and cost 0.5 us per request. Profiles of the server gave 0.5 to 0.9 us.
+
+- **A transmit timestamp that stays in the socket's error queue** counts as receive memory, and removed all of them: 7.1, 7.3, 7.6 us per exchange against 7.7, 7.8, 8.0. But the socket then always polls as `POLLERR`, so by the kernel's logic
+  a blocked send or a new receive would retry and then block a kernel worker. The timestamp would have to be removed before each, and can arrive late. That is too fragile for 2%.
+- **Receiving only after the response** would delay a fifth of the reads by a whole read's latency. Rejected on paper.
+- [Datagrams](datagram-lookups.md) have no acknowledgements, so the C++ client avoids most of this cost.

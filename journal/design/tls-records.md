@@ -31,16 +31,18 @@ It handles padding, alerts, key updates and tickets. TLS 1.2, AES-CCM and client
 
 ## Result
 
-Two clusters of six one-core nodes ran `bid-lookup-cached` side by side on an otherwise idle EPYC machine, at 25,000 operations/s and 130 connections per core. One had TLS on both ports. Each row is one pair of runs:
+Two clusters of six one-core nodes ran `bid-lookup-cached` side by side on an otherwise idle EPYC machine, at 25,000 operations/s and 130 connections per core. One had TLS on both ports. There were two pairs of runs before the change, and only one for each row after it:
 
-| Lookups by | CPU per operation without TLS, us | With TLS | Difference |
-|---|---|---|---|
-| TCP | 31.8 | 34.7 | 2.9 |
-| [Datagram](datagram-lookups.md) | 29.3 | 30.7 | 1.4 |
+| Records | Lookups by | CPU per operation without TLS, us | With TLS | Difference |
+|---|---|---|---|---|
+| OpenSSL's | TCP | 29.1, 28.0 | 35.9, 34.9 | 6.8, 6.9 |
+| Ours | TCP | 31.8 | 34.7 | **2.9** |
+| Ours | [Datagram](datagram-lookups.md) | 29.3 | 30.7 | **1.4** |
 
 The differences understate the work a little, because a busier core batches more.
 
 ## Costs
 
-About 200 lines of security-relevant protocol code are now ours. `RecordLayerTest` runs them against OpenSSL's implementation, for each cipher and both roles.
+About 200 lines of security-relevant protocol code are now ours. `RecordLayerTest` runs them against OpenSSL's implementation, for each cipher and both roles, and `Tls13ControlRecordTest` against malformed records.
+Java's key updates and a Go client were tried by hand.
 Like OpenSSL, they never update the sending key unasked.

@@ -1,6 +1,7 @@
 #include <tuple>
 
 #include "base/assert.h"
+#include "protocol/datagram.h"
 #include "protocol/error.h"
 #include "protocol/frame.h"
 #include "protocol/handshake.h"
@@ -45,6 +46,7 @@ void decode_message(Opcode opcode, Bytes message) {
       std::ignore = decode_register(message);
       std::ignore = decode_event(message);
       std::ignore = decode_error(message);
+      std::ignore = decode_grant(message);
   }
 }
 
@@ -63,10 +65,22 @@ void decode_frame(Bytes frame) {
   decode_message(header.opcode, parts->message);
 }
 
+// `input` is a sequence of datagrams, each after its size.
+void assemble_datagrams(Bytes input) {
+  FragmentAssembler assembler;
+  for (ByteReader reader(input); !reader.is_at_end();) {
+    const std::optional<Fragment> fragment = parse_fragment(read_string(reader));
+    const std::optional<Bytes> message =
+        fragment ? assembler.add_fragment(*fragment) : std::nullopt;
+    if (message) std::ignore = parse_whole_frame(*message, kResponseVersion);
+  }
+}
+
 }  // namespace
 }  // namespace widecore::protocol
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   widecore::protocol::decode_frame({data, size});
+  widecore::protocol::assemble_datagrams({data, size});
   return 0;
 }
