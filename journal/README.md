@@ -25,6 +25,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [A recursive-descent parser, and schema changes validated in the log](design/cql-parser.md)
 - [Lookups in datagrams](design/datagram-lookups.md)
 - [Noticing a rolled-back disk](design/disk-recovery.md)
+- [An overloaded disk, and short stalls](design/disk-overload.md)
 - [One disk scheduler and one backlog curve](design/disk-scheduler.md)
 - [Snapshots of dropped and truncated tables](design/dropped-tables.md)
 - [Decimals in keys](design/exact-keys.md)

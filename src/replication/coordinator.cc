@@ -69,11 +69,13 @@ struct Coordinator::Components {
   ReplicationMetrics metrics;
 
   ReplicaDirectory directory{rpc, cluster};
-  LocalScore local_score{rpc, directory};
+  MissQueue miss_queue;
+  LocalScore local_score{rpc, directory, miss_queue};
   ReplicaSelector selector{options, local_score};
   RequestGate gate{cluster, directory};
   DeliveryTracker deliveries{rpc, store};
-  LocalReplica local_replica{rpc, store, directory, gate, deliveries, local_score, metrics};
+  LocalReplica local_replica{rpc,        store,      directory,   gate,
+                             deliveries, miss_queue, local_score, metrics};
   TrackedReadRule tracked_read_rule{local_replica, deliveries};
   ReadHandler read_handler{rpc, local_replica, gate, tracked_read_rule, metrics};
   HotKeyMonitor hot_keys{static_cast<double>(options.hot_key_rate)};
@@ -101,7 +103,7 @@ struct Coordinator::Components {
                          read_planner, read_rounds, repairer,      metrics};
   ReadCoordinator reads{cluster,       read_planner, coalescer, batcher,
                         single_reader, view_reader,  forwarder};
-  ReadRelay relay{directory, deliveries, local_replica, forwarder, reads};
+  ReadRelay relay{directory, deliveries, local_replica, miss_queue, forwarder, reads};
   ScanCoordinator scans{local_replica, planner, read_rounds, relay};
 
   const CatchUpDependencies catch_up_dependencies{options, rpc,       cluster,    store,
@@ -234,6 +236,10 @@ const RecoveryHooks& Coordinator::get_recovery_hooks() const {
 
 const PurgeHooks& Coordinator::get_purge_hooks() const {
   return components_->local_replica.get_purge_hooks();
+}
+
+void Coordinator::set_miss_limit_function(std::function<size_t()> function) {
+  components_->miss_queue.set_limit_function(std::move(function));
 }
 
 void Coordinator::set_purge_hooks(const PurgeHooks& hooks) {

@@ -94,6 +94,8 @@ class Coordinator {
   void set_purge_hooks(const PurgeHooks& hooks);
   const RecoveryHooks& get_recovery_hooks() const;
   const PurgeHooks& get_purge_hooks() const;
+  // `function` returns how many cache misses may wait for the disk before the core sheds them.
+  void set_miss_limit_function(std::function<size_t()> function);
 
   // Stores rows from repair or streaming in this core's replica, after the admission check. It
   // waits for room in the commit log's queue, and completes when they are synced. A replica that

@@ -243,6 +243,8 @@ void create_client_services(Node& node) {
           .slow_request_threshold = configuration.slow_request_threshold_ms,
           .table_metrics = services.table_metrics.get()},
       configuration.cql_datagram_port == 0 ? 0 : configuration.cql_datagram_port + get_core_id());
+  services.coordinator->set_miss_limit_function(std::bind_front(
+      &AdmissionQueue::compute_miss_limit, &services.cql_server->get_admission_queue()));
   publish_cluster_events(cluster, *services.cql_server);
 }
 

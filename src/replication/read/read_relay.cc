@@ -8,13 +8,36 @@ Task<Result<ReadResult>> ReadRelay::execute_read(const ReplicaMap& replica_map,
   const Token token = command.key.token;
   const CoreId core = directory_.get_local_owning_core(token);
   const bool is_replica = directory_.is_local_node_replica(replica_map, token);
-  return run_on_core(core, [=, &owner = *relays_by_core_[core], &replica_map, &command] {
-    if (!is_replica) return owner.forwarder_.forward_read(replica_map, command, options);
-    return owner.local_replica_.may_be_stale() &&
-                   owner.should_forward_read(replica_map, command.key, options.consistency)
-               ? owner.read_from_other_replicas(replica_map, command, options)
-               : owner.reads_.coordinate_read(replica_map, command, options);
+  return core == get_core_id() ? execute_owned_read(replica_map, command, options, is_replica)
+                               : relay_read(core, replica_map, command, options, is_replica);
+}
+
+Task<Result<ReadResult>> ReadRelay::execute_owned_read(const ReplicaMap& replica_map,
+                                                       const ReadCommand& command,
+                                                       RequestOptions options, bool is_replica) {
+  if (!is_replica) return forwarder_.forward_read(replica_map, command, options);
+  return local_replica_.may_be_stale() &&
+                 should_forward_read(replica_map, command.key, options.consistency)
+             ? read_from_other_replicas(replica_map, command, options)
+             : reads_.coordinate_read(replica_map, command, options);
+}
+
+// Like cache misses, the reads for one slow core must leave request memory for the other requests.
+Task<Result<ReadResult>> ReadRelay::relay_read(CoreId core, const ReplicaMap& replica_map,
+                                               const ReadCommand& command, RequestOptions options,
+                                               bool is_replica) {
+  RelayedReads& relayed = relayed_reads_[core];
+  if (relayed.overflow.check_overflow(relayed.unfinished_count + 1, miss_queue_.get_limit(),
+                                      get_cached_time())) [[unlikely]] {
+    co_return make_error(ErrorCode::overloaded, "{} reads are waiting for core {}",
+                         relayed.unfinished_count, core);
+  }
+  ++relayed.unfinished_count;
+  Result<ReadResult> result = co_await run_on_core(core, [&, &owner = *relays_by_core_[core]] {
+    return owner.execute_owned_read(replica_map, command, options, is_replica);
   });
+  --relayed.unfinished_count;
+  co_return result;
 }
 
 bool ReadRelay::should_forward_read(const ReplicaMap& replica_map, const PartitionKey& key,

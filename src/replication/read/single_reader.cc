@@ -31,8 +31,8 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may
   if (plan.is_tracked && !is_cached && plan.quorum.get_missing_count(0) == 2) {
     if (const size_t index =
             rounds_.get_selector().choose_data_replica(read.replica_map, plan, key.token)) {
-      std::optional<ReadResult> result =
-          co_await read_from_data_replica(read, plan.replicas[index]);
+      CO_ASSIGN_OR_RETURN(std::optional<ReadResult> result,
+                          co_await read_from_data_replica(read, plan.replicas[index]));
       if (result) {
         metrics_.remote_tracked_reads.increment();
         co_return std::move(*result);
@@ -61,7 +61,7 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may
     if (is_cached) round.add_cached_answer();
     if (!co_await round.run_round()) {
       // The other replicas' disks would have to do more than the excess of this one.
-      if (settings.data_replica_timeout && !round.get_round().is_local_replica_overloaded()) {
+      if (settings.data_replica_timeout && !round.get_round().is_data_replica_overloaded()) {
         continue;
       }
       co_return round.get_round().report_failure();
@@ -89,8 +89,8 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may
 }
 
 // A tracked read in which this core is the checker.
-Task<std::optional<ReadResult>> SingleReader::read_from_data_replica(PartitionRead& read,
-                                                                     PlannedReplica data_replica) {
+Task<Result<std::optional<ReadResult>>> SingleReader::read_from_data_replica(
+    PartitionRead& read, PlannedReplica data_replica) {
   if (!rule_.is_nothing_pending(read.command.key, data_replica.node)) co_return std::nullopt;
   const ReplicaPlan plan = make_single_replica_plan(read.plan, data_replica);
   PartitionRound round(rounds_, local_replica_, plan,
@@ -102,8 +102,10 @@ Task<std::optional<ReadResult>> SingleReader::read_from_data_replica(PartitionRe
                         .mode = ReadMode::tracked_data,
                         .coordinator = read.plan.replicas[0].node},
                        read.local_result);
-  if (!co_await round.run_round() || round.get_round().has_unverified_answer() ||
-      !round.decode_answers() || round.find_result(0) == nullptr) {
+  const bool has_answer = co_await round.run_round();
+  if (round.get_round().is_data_replica_overloaded()) co_return round.get_round().report_failure();
+  if (!has_answer || round.get_round().has_unverified_answer() || !round.decode_answers() ||
+      round.find_result(0) == nullptr) {
     co_return std::nullopt;
   }
   co_return std::move(*round.find_result(0));

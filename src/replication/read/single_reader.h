@@ -25,8 +25,8 @@ class SingleReader {
  private:
   // Returns nothing if either replica may have a write that the other lacks, or if `data_replica`
   // fails or is slow.
-  Task<std::optional<ReadResult>> read_from_data_replica(PartitionRead& read,
-                                                         PlannedReplica data_replica);
+  Task<Result<std::optional<ReadResult>>> read_from_data_replica(PartitionRead& read,
+                                                                 PlannedReplica data_replica);
   // The two digest answers of `round` differ. Returns the one that a third replica confirms, or
   // null if there is no current third replica, or if that is slow or confirms neither.
   Task<ReadResult*> read_third_replica(PartitionRead& read, const PartitionRound& round);

@@ -86,7 +86,7 @@ Task<Result<ReadResult>> ViewReader::open_view(PartitionRead& read) {
     close_snapshots(key.token, opened);
     CO_RETURN_IF_ERROR(decoded);
     if (!is_complete) {
-      if (is_tracked && !round.get_round().is_local_replica_overloaded()) continue;
+      if (is_tracked && !round.get_round().is_data_replica_overloaded()) continue;
       co_return round.get_round().report_failure();
     }
 

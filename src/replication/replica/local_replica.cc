@@ -32,12 +32,13 @@ ByteBuffer move_to_buffer(Bytes& key, Bytes& ranges) {
 }  // namespace
 
 LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
-                           RequestGate& gate, DeliveryTracker& deliveries, LocalScore& score,
-                           ReplicationMetrics& metrics)
+                           RequestGate& gate, DeliveryTracker& deliveries, MissQueue& miss_queue,
+                           LocalScore& score, ReplicationMetrics& metrics)
     : store_(store),
       directory_(directory),
       gate_(gate),
       deliveries_(deliveries),
+      miss_queue_(miss_queue),
       score_(score),
       metrics_(metrics) {
   rpc.register_raw_handler(kWriteVerb, std::bind_front(&LocalReplica::handle_write, this));
@@ -137,6 +138,16 @@ Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request,
   };
   if (gate_.is_behind(request.versions) && !check_key()) [[unlikely]]
     co_await gate_.wait_for_sender(request.versions);
+  MissQueue::Slot slot;
+  // The other reads continue one that has begun, or have a disk budget of their own.
+  if (request.mode != ReadMode::after_sync && request.snapshot.id == 0 &&
+      !is_background(get_scheduling_class())) [[likely]] {
+    slot = miss_queue_.try_acquire_slot();
+    if (!slot) [[unlikely]] {
+      slot = co_await miss_queue_.wait_for_slot();
+      if (!slot) co_return co_await refuse_request<ReadResult>();
+    }
+  }
   CO_RETURN_IF_ERROR(check_key());
   if (request.snapshot.id == 0) [[likely]] {
     CO_RETURN_IF_ERROR(co_await store_.read_partition(request.command, result));

@@ -21,8 +21,8 @@ class LocalReplica final : private storage::WriteListener {
  public:
   // Registers the handlers of replica writes and of CloseSnapshot.
   LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
-               RequestGate& gate, DeliveryTracker& deliveries, LocalScore& score,
-               ReplicationMetrics& metrics);
+               RequestGate& gate, DeliveryTracker& deliveries, MissQueue& miss_queue,
+               LocalScore& score, ReplicationMetrics& metrics);
 
   // A scan reads from the instances of all cores.
   void connect_cores(std::vector<LocalReplica*> replicas_by_core) {
@@ -114,6 +114,7 @@ class LocalReplica final : private storage::WriteListener {
   ReplicaDirectory& directory_;
   RequestGate& gate_;
   DeliveryTracker& deliveries_;
+  MissQueue& miss_queue_;
   LocalScore& score_;
   ReplicationMetrics& metrics_;
   const RecoveryHooks default_recovery_hooks_;

@@ -113,7 +113,10 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
   attempt.state = State::answered;
   attempt.response = std::move(response);
   awaited_replica_ = attempt.target->replica;
-  if (!is_data_replica(attempt)) {
+  if (is_data_replica(attempt)) {
+    factory_.selector_.record_data_replica_answer(*attempt.target->replica,
+                                                  now - attempt.start_time, now);
+  } else {
     factory_.selector_.record_answer(settings_.kind, *attempt.target->replica,
                                      now - attempt.start_time, now);
   }
@@ -146,6 +149,7 @@ void ReadRound::handle_failure(Attempt& attempt, const Error& error) {
   // A write lasts long enough for several fences to close the connections of a healthy replica.
   const bool may_be_fenced = settings_.kind == RequestKind::forwarded_write &&
                              attempt.peer != nullptr && !attempt.peer->is_backing_off();
+  is_data_replica_overloaded_ |= is_data_replica(attempt) && error.code == ErrorCode::overloaded;
   if (error.code == ErrorCode::connection_failed && attempt.target->is_live &&
       attempt.reconnect_count < (may_be_fenced ? kMaxRoundReconnectCount : 1)) {
     ++attempt.reconnect_count;
@@ -177,8 +181,6 @@ void ReadRound::abandon_down_replicas(const Error& error) {
 
 void ReadRound::record_failure(Attempt& attempt, const Error& error) {
   attempt.state = State::failed;
-  is_local_replica_overloaded_ |=
-      attempt.target->replica->is_local() && error.code == ErrorCode::overloaded;
   awaited_replica_ = attempt.target->replica;
   lower_score(attempt);
   quorum_.record_failure(attempt.group, error);
@@ -186,10 +188,10 @@ void ReadRound::record_failure(Attempt& attempt, const Error& error) {
 
 void ReadRound::lower_score(const Attempt& attempt) {
   Replica& replica = *attempt.target->replica;
-  if (is_data_replica(attempt)) {
-    ReplicaSelector::record_data_replica_failure(replica, {}, get_cached_time());
-  } else {
+  if (!is_data_replica(attempt)) {
     ReplicaSelector::record_failure(settings_.kind, replica);
+  } else if (!is_data_replica_overloaded_) {
+    ReplicaSelector::record_data_replica_failure(replica, get_cached_time());
   }
 }
 
@@ -240,7 +242,8 @@ void ReadRound::handle_data_replica_timeout(MonotonicTime now) {
     ping_awaited_replicas();
     return timer_.arm_at(std::min(settings_.deadline, now + elapsed));
   }
-  if (try_spend_hedge(now)) finish_round(now);
+  factory_.metrics_.hedges.increment();
+  finish_round(now);
 }
 
 void ReadRound::abandon_silent_replicas(MonotonicTime now) {
@@ -310,7 +313,7 @@ void ReadRound::finish_round(MonotonicTime now) {
     if (attempt.local_task_link != nullptr) *attempt.local_task_link = nullptr;
     Replica& replica = *attempt.target->replica;
     if (is_data_replica(attempt)) {
-      ReplicaSelector::record_data_replica_failure(replica, now - attempt.start_time, now);
+      ReplicaSelector::record_data_replica_cancellation(replica, now - attempt.start_time, now);
     } else {
       ReplicaSelector::record_cancellation(settings_.kind, replica, now - attempt.start_time);
     }

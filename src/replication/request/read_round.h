@@ -72,7 +72,8 @@ class ReadRound {
   // True if an answer may be from a process that has lost writes which this node counts as
   // delivered: see PeerVerification. The round has then also waited for the local replica.
   bool has_unverified_answer() const { return has_unverified_answer_; }
-  bool is_local_replica_overloaded() const { return is_local_replica_overloaded_; }
+  // Whether the data replica has refused the read, because its disk is overloaded.
+  bool is_data_replica_overloaded() const { return is_data_replica_overloaded_; }
   // Returns null unless the replica answered.
   const ByteBuffer* find_answer(size_t replica_index) const {
     const Attempt& attempt = attempts_[replica_index];
@@ -186,7 +187,7 @@ class ReadRound {
   // The replica that answered last, or in a failed round one that did not answer.
   const Replica* awaited_replica_ = nullptr;
   Waiter waiter_;
-  bool is_local_replica_overloaded_ = false;
+  bool is_data_replica_overloaded_ = false;
   bool has_unverified_answer_ = false;
   bool is_finished_ = false;
 };
@@ -204,7 +205,7 @@ class ReadRoundFactory {
     return {*this, plan, settings, request};
   }
 
-  const ReplicaSelector& get_selector() const { return selector_; }
+  ReplicaSelector& get_selector() const { return selector_; }
 
  private:
   friend class ReadRound;

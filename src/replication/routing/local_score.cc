@@ -29,13 +29,14 @@ struct DiskLatencyRequest {
 
 }  // namespace
 
-LocalScore::LocalScore(rpc::RpcService& rpc, ReplicaDirectory& directory)
-    : rpc_(rpc), directory_(directory) {
+LocalScore::LocalScore(rpc::RpcService& rpc, ReplicaDirectory& directory,
+                       const MissQueue& miss_queue)
+    : rpc_(rpc), directory_(directory), miss_queue_(miss_queue) {
   rpc.register_call_handler<DiskLatencyRequest>(
       [this](rpc::Endpoint /*source*/,
              DiskLatencyRequest /*request*/) -> Task<Result<DiskLatencyResponse>> {
         const MonotonicTime now = get_cached_time();
-        co_return DiskLatencyResponse{disk_.queued_reads.estimate_cold_latency(now),
+        co_return DiskLatencyResponse{estimate_moved_miss_latency(now),
                                       disk_.writes.estimate_cold_latency(now)};
       });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "model/read_ramp.h"
+#include "replication/routing/miss_queue.h"
 #include "replication/routing/replica_directory.h"
 #include "runtime/scheduling/disk_latency.h"
 
@@ -17,7 +18,7 @@ class LocalScore {
   static constexpr Duration kMinStalledLatency = 40ms;
 
   // Registers the handler of kDiskLatencyVerb.
-  LocalScore(rpc::RpcService& rpc, ReplicaDirectory& directory);
+  LocalScore(rpc::RpcService& rpc, ReplicaDirectory& directory, const MissQueue& miss_queue);
 
   // The reads that another replica should coordinate.
   const ReadRamp& get_read_ramp() const { return read_ramp_; }
@@ -26,8 +27,12 @@ class LocalScore {
   // What a storage read of a replica that does not prefer its key may take, if its disk is as busy
   // as this one.
   Duration estimate_cold_read_latency(MonotonicTime now) const {
-    return miss_ramp_.excludes_any_key(now) ? Duration()
-                                            : disk_.queued_reads.estimate_cold_latency(now);
+    return miss_ramp_.excludes_any_key(now) ? Duration() : estimate_moved_miss_latency(now);
+  }
+  // What a cache miss that is moved to this core may take.
+  Duration estimate_moved_miss_latency(MonotonicTime now) const {
+    return disk_.queued_reads.estimate_cold_latency(now) +
+           LatencyTracker::kColdFactor * miss_queue_.get_longest_wait(now);
   }
 
   // Call while this core lacks many writes.
@@ -55,6 +60,7 @@ class LocalScore {
 
   rpc::RpcService& rpc_;
   ReplicaDirectory& directory_;
+  const MissQueue& miss_queue_;
   const DiskLatency& disk_ = get_disk_latency();
   ReadRamp read_ramp_;
   ReadRamp miss_ramp_;

@@ -29,6 +29,8 @@ struct Replica {
   LatencyEstimator read_latency;
   // The keys for which it is not asked to be the data replica, because it was slow or refused.
   ReadRamp data_ramp;
+  // Since when it has been slow as a data replica, without a prompt answer in between.
+  MonotonicTime slow_start_time = kNoDeadline;
   size_t unacknowledged_write_bytes = 0;
   MonotonicTime last_acknowledgement_time;
   // Set from a write that it refused as `overloaded` until its next acknowledgement.

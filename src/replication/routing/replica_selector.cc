@@ -22,6 +22,11 @@ constexpr uint64_t kLocalLoadInterval = 32;
 // reads during an overload of all replicas would move reads for seconds after it.
 constexpr Duration kMaxDataRampPenalty = 250ms;
 
+// The budget of the misses that leave a replica which is not persistently slow. It covers the onset
+// of a failure. Under recurring stalls, cold reads would make more reads late than they rescue.
+constexpr int kMaxMovedReadBurst = 32;
+constexpr Duration kMovedReadInterval = 50ms;
+
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
 constexpr Duration kBehindPenalty = 5ms;
@@ -29,6 +34,11 @@ constexpr Duration kBehindPenalty = 5ms;
 constexpr Duration kFarBehindPenalty = 40ms;
 constexpr Duration kRemoteDatacenterPenalty = 50ms;
 constexpr Duration kSuspectPenalty = 1h;
+
+// A shorter delay is probably a stall of its CPU, after which it still has its cache.
+bool is_persistently_slow(const Replica& replica, MonotonicTime now) {
+  return replica.slow_start_time <= now - kMaxResponsiveSilence;
+}
 
 }  // namespace
 
@@ -51,7 +61,7 @@ Duration ReplicaSelector::estimate_cost(const PlannedReplica& target, MonotonicT
 
 // It is the replica whose cache should hold the key, or one that relieves a slow local disk.
 size_t ReplicaSelector::choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
-                                            Token token) const {
+                                            Token token) {
   const NodeId preferred = get_replica_order(replica_map, token).get_replica(0);
   const MonotonicTime now = get_cached_time();
   const bool is_local_disk_slow = local_score_.get_miss_ramp().excludes_key(token, now);
@@ -60,7 +70,8 @@ size_t ReplicaSelector::choose_data_replica(const ReplicaMap& replica_map, const
     return (target.node == preferred || is_local_disk_slow) && target.is_live &&
            !target.is_behind && target.is_in_local_datacenter && target.group != Quorum::kNoGroup &&
            !target.replica->is_local() && !target.replica->data_ramp.excludes_key(token, now) &&
-           !(target.replica->peer->is_connected() && is_ping_overdue(*target.replica, now));
+           !(target.replica->peer->is_connected() && is_ping_overdue(*target.replica, now) &&
+             try_spend_moved_read(*target.replica, now));
   };
   const auto target = std::ranges::find_if(plan.replicas, is_suitable);
   if (target == plan.replicas.end() ||
@@ -80,8 +91,20 @@ bool ReplicaSelector::is_silent(const Replica& replica, MonotonicTime now) const
 }
 
 bool ReplicaSelector::is_ping_overdue(const Replica& replica, MonotonicTime now) const {
-  return replica.peer->is_silent_for(
-      std::max(get_data_replica_timeout(), get_min_hedge_delay(RequestKind::check, now)));
+  return replica.peer->is_silent_for(get_max_prompt_latency(now));
+}
+
+Duration ReplicaSelector::get_max_prompt_latency(MonotonicTime now) const {
+  return std::max(get_data_replica_timeout(), get_min_hedge_delay(RequestKind::check, now));
+}
+
+bool ReplicaSelector::try_spend_moved_read(Replica& replica, MonotonicTime now) {
+  replica.slow_start_time = std::min(replica.slow_start_time, now);
+  if (is_persistently_slow(replica, now)) return true;
+  const MonotonicTime refill_time = std::max(moved_read_refill_time_, now) + kMovedReadInterval;
+  if (refill_time > now + kMaxMovedReadBurst * kMovedReadInterval) return false;
+  moved_read_refill_time_ = refill_time;
+  return true;
 }
 
 Duration ReplicaSelector::get_min_hedge_delay(RequestKind kind, MonotonicTime now) const {
@@ -122,16 +145,17 @@ Duration ReplicaSelector::get_budget_retry_interval(Duration previous_interval) 
   return std::max(2 * previous_interval, kMinBudgetRetryInterval);
 }
 
-bool ReplicaSelector::should_abandon_data_replica(const Replica& replica, Duration elapsed,
+bool ReplicaSelector::should_abandon_data_replica(Replica& replica, Duration elapsed,
                                                   MonotonicTime now) {
   if (replica.is_local()) local_score_.check_disk();
-  if (is_silent(replica, now)) return true;
-  const Duration cold_latency = get_disk_latency().queued_reads.estimate_cold_latency(now);
+  if (is_silent(replica, now)) return replica.is_local() || try_spend_moved_read(replica, now);
+  const Duration cold_latency = local_score_.estimate_moved_miss_latency(now);
   // The alternative to this core is a digest read of two cold replicas, and to another replica it
   // is a cold read here with a check.
   return elapsed >= (replica.is_local()
                          ? std::max(cold_latency, LocalScore::kMinStalledLatency)
-                         : cold_latency + get_min_hedge_delay(RequestKind::check, now));
+                         : cold_latency + get_min_hedge_delay(RequestKind::check, now)) &&
+         try_spend_moved_read(replica, now);
 }
 
 void ReplicaSelector::record_round(RequestKind kind) {
@@ -158,8 +182,21 @@ void ReplicaSelector::record_cancellation(RequestKind kind, Replica& replica, Du
   if (is_adaptive(kind)) replica.read_latency.record_cancellation(elapsed);
 }
 
-void ReplicaSelector::record_data_replica_failure(Replica& replica, Duration elapsed,
-                                                  MonotonicTime now) {
+void ReplicaSelector::record_data_replica_answer(Replica& replica, Duration latency,
+                                                 MonotonicTime now) const {
+  if (replica.slow_start_time != kNoDeadline && latency < get_max_prompt_latency(now))
+      [[unlikely]] {
+    replica.slow_start_time = kNoDeadline;
+  }
+}
+
+void ReplicaSelector::record_data_replica_failure(Replica& replica, MonotonicTime now) {
+  replica.data_ramp.record_avoidance(now, now + get_data_replica_timeout(), kMaxDataRampPenalty);
+}
+
+void ReplicaSelector::record_data_replica_cancellation(Replica& replica, Duration elapsed,
+                                                       MonotonicTime now) {
+  if (!is_persistently_slow(replica, now)) return;
   replica.data_ramp.record_avoidance(now - elapsed, now + get_data_replica_timeout(),
                                      kMaxDataRampPenalty);
 }

@@ -38,8 +38,7 @@ class ReplicaSelector {
   Duration estimate_cost(const PlannedReplica& target, MonotonicTime now) const;
   // For a tracked read that missed the local cache. Returns the index in `plan` of the remote
   // replica that should read its storage, or 0 for this core.
-  size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
-                             Token token) const;
+  size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan, Token token);
   // Whether `target` probably has the recent writes, so that an optional read of it is useful.
   static bool is_current(const PlannedReplica& target) { return !target.is_behind; }
   // Whether `target` coordinates reads better than a local replica that is catching up.
@@ -66,7 +65,7 @@ class ReplicaSelector {
   // The time after which a tracked read considers giving up its data replica.
   static Duration get_data_replica_timeout() { return LocalScore::kMinSlowLatency; }
   // Call at and after that timeout. If false, the round asks again when `elapsed` has doubled.
-  bool should_abandon_data_replica(const Replica& replica, Duration elapsed, MonotonicTime now);
+  bool should_abandon_data_replica(Replica& replica, Duration elapsed, MonotonicTime now);
 
   // Recording. Each request is followed by one answer, failure or cancellation.
 
@@ -76,13 +75,20 @@ class ReplicaSelector {
   static void record_failure(RequestKind kind, Replica& replica);
   // The round ended `elapsed` after the request, without its answer.
   static void record_cancellation(RequestKind kind, Replica& replica, Duration elapsed);
-  // Of the request to a data replica, only a failure or a cancellation is recorded.
-  static void record_data_replica_failure(Replica& replica, Duration elapsed, MonotonicTime now);
+  // The latency of a data replica includes its disk, so only these record it.
+  void record_data_replica_answer(Replica& replica, Duration latency, MonotonicTime now) const;
+  static void record_data_replica_failure(Replica& replica, MonotonicTime now);
+  static void record_data_replica_cancellation(Replica& replica, Duration elapsed,
+                                               MonotonicTime now);
 
  private:
   static bool is_adaptive(RequestKind kind) { return kind <= RequestKind::forwarded_read; }
   bool is_ping_overdue(const Replica& replica, MonotonicTime now) const;
   Duration get_min_hedge_delay(RequestKind kind, MonotonicTime now) const;
+  // The longest time that a responsive replica takes for a ping or a cache hit.
+  Duration get_max_prompt_latency(MonotonicTime now) const;
+  // Returns whether a miss may leave `replica`, which is slow, for a replica with a cold cache.
+  bool try_spend_moved_read(Replica& replica, MonotonicTime now);
 
   static constexpr double kMaxHedgeBurst = 256;
 
@@ -92,6 +98,7 @@ class ReplicaSelector {
   // raise them.
   LatencyTracker answer_latencies_[std::to_underlying(RequestKind::forwarded_read) + 1];
   double hedge_budget_ = kMaxHedgeBurst;
+  MonotonicTime moved_read_refill_time_;  // When the budget of moved reads is full again.
 };
 
 }  // namespace widecore::replication

@@ -11,6 +11,8 @@ struct DiskLatency {
   LatencyTracker writes;
   // These include the wait in the core's own queue.
   LatencyTracker queued_reads;
+  // The reads that the core may have in flight before one waits in that queue.
+  size_t read_depth = 0;
 };
 
 // Of the current core. The reference is valid as long as the core.

@@ -51,6 +51,7 @@ class LatencySample {
 
 DiskScheduler::DiskScheduler(const BacklogTable& backlogs)
     : backlogs_(backlogs), foreground_reads_(kMaxAddedLatency) {
+  latency_.read_depth = static_cast<size_t>(foreground_reads_.get_depth());
   for (size_t index = 0; index < classes_.size(); ++index) {
     classes_[index].timer.set_callback(
         [this, index] { admit_requests(static_cast<SchedulingClass>(index)); });
@@ -199,6 +200,7 @@ void DiskScheduler::send_report_if_due() {
 Task<> DiskScheduler::exchange_report() {
   if (std::exchange(next_report_time_, kNoDeadline) == MonotonicTime()) register_metrics();
   foreground_reads_.adjust_depth();
+  latency_.read_depth = static_cast<size_t>(foreground_reads_.get_depth());
   late_request_count_ += report_.late_request_count;
   for (ClassState& state : classes_) {
     report_.waiting_class_count += std::exchange(state.has_waited, false);

@@ -35,6 +35,7 @@ class LatencyTracker {
     const Duration max_age = std::min(kMaxSampleAge / kSampleAgeFactor, kSampleAgeFactor * latency);
     return now - sample_time_ < max_age ? latency : Duration();
   }
+  uint32_t get_in_flight_count() const { return in_flight_count_; }
   Duration get_last_latency() const { return last_sample_; }
   // About the 93rd percentile.
   Duration get_tail_latency(MonotonicTime now) const {

@@ -16,7 +16,8 @@ constexpr int kBaseGrowthDivisor = 32;
 
 Semaphore::Awaiter ReadQueue::acquire_slot() {
   const auto unit_count = static_cast<size_t>(kUnitCount / depth_);
-  has_waited_ |= units_.get_available_units() < unit_count;
+  // Once this read fills the queue, further ones may wait with their callers.
+  was_full_ |= units_.get_available_units() < 2 * unit_count;
   return units_.acquire(unit_count);
 }
 
@@ -40,7 +41,7 @@ void ReadQueue::adjust_depth() {
   // At the least depth, this core's reads are not the cause of the latency.
   if (depth_ == kMinDepth) base_latency_ = mean_latency;
   // A standing queue is in every sample, and must not become the base.
-  if (!std::exchange(has_waited_, false)) base_latency_ += base_latency_ / kBaseGrowthDivisor + 1us;
+  if (!std::exchange(was_full_, false)) base_latency_ += base_latency_ / kBaseGrowthDivisor + 1us;
 }
 
 }  // namespace widecore

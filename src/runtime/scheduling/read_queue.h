@@ -36,7 +36,7 @@ class ReadQueue {
   // Since the last adjustment.
   Duration latency_sum_{};
   uint32_t read_count_ = 0;
-  bool has_waited_ = false;
+  bool was_full_ = false;
 };
 
 }  // namespace widecore

@@ -26,6 +26,10 @@ constexpr size_t kReserveFlowDivisor = 128;
 constexpr size_t kMaxReserveRequestBytes = 5_MiB;
 // How often the timeouts of queued requests are checked while a pool lacks memory.
 constexpr Duration kExpiryInterval = 20ms;
+// The bounds of compute_miss_limit(). Clients with less concurrency get back-pressure. All misses
+// are late while an overload fills their queue, so that must not take long.
+constexpr size_t kMinMissLimit = 64;
+constexpr size_t kMaxMissLimit = 1024;
 
 size_t get_queued_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + (request.frame_permit ? 0 : request.body.capacity());
@@ -134,9 +138,18 @@ bool AdmissionQueue::has_space_for(const Client& client) const {
                                        std::ranges::none_of(client.flows_, is_full));
 }
 
+size_t AdmissionQueue::compute_miss_limit() const {
+  if (options_.max_queue_delay == Duration::zero()) return SIZE_MAX;
+  const Pool& pool = pools_[std::to_underlying(RequestClass::ordinary)];
+  if (pool.executing_bytes == 0) return kMaxMissLimit;
+  const size_t capacity = pool.max_executing_bytes * pool.executing_count / pool.executing_bytes;
+  return std::clamp(capacity / 2, kMinMissLimit, kMaxMissLimit);
+}
+
 void AdmissionQueue::release_permit(Permit permit) {
   Pool& pool = *permit.flow->pool;
   (permit.is_from_reserve ? pool.used_reserve_bytes : pool.executing_bytes) -= permit.bytes;
+  pool.executing_count -= !permit.is_from_reserve;
   permit.flow->executing_bytes -= permit.bytes;
   --permit.flow->executing_count;
   if (!pool.active_flows.empty()) work_available_.notify_all();
@@ -230,6 +243,7 @@ bool AdmissionQueue::serve_next_flow(Pool& pool) {
     return true;
   }
   pool.executing_bytes += bytes;
+  ++pool.executing_count;
   pool.next_reserve_time = get_cached_time() + kReserveInterval;
   if (++flow.admitted_count % kRequestsPerTurn == 0 || &pool != &get_pool(RequestClass::ordinary)) {
     flows.push_back(flows.pop_front());

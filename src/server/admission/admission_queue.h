@@ -90,6 +90,10 @@ class AdmissionQueue {
   // If this is false, `client` awaits Client::wait_for_dequeue() before it reads another request.
   bool has_space_for(const Client& client) const;
 
+  // Returns how many cache misses may wait for the disk, so that they leave half of the ordinary
+  // class's memory to other requests. It is SIZE_MAX if `max_queue_delay` forbids shedding.
+  size_t compute_miss_limit() const;
+
   // It is true while the queue has little space, so that input should stay in the kernel.
   const bool& get_congestion_flag() const { return is_congested_; }
 
@@ -110,6 +114,7 @@ class AdmissionQueue {
   struct Pool {
     size_t max_executing_bytes = 0;
     size_t executing_bytes = 0;
+    size_t executing_count = 0;  // Without the reserve, like `executing_bytes`.
     // While no request ends, flows that hold little memory are admitted from a separate reserve.
     size_t used_reserve_bytes = 0;
     MonotonicTime next_reserve_time;

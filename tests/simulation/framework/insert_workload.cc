@@ -182,7 +182,7 @@ void InsertWorkload::start_large_writes(size_t node) {
     using enum WriteKind;
     Random& random = get_random();
     const size_t max_partition_bytes =
-        kMemoryBytesPerCore * settings_.storage_memory_percent / 100 / 64;
+        settings_.memory_bytes_per_core * settings_.storage_memory_percent / 100 / 64;
     std::vector<WriteRequest> requests;
     for (int64_t count = random.draw_between(2, 6); count > 0; --count) {
       WriteRequest& request = requests.emplace_back(draw_write(

@@ -82,14 +82,14 @@ Result<ClusterContents> ReplicaInspector::read_snapshot(const ClusterSnapshot& s
     SimulatedMachine& machine = simulation.add_machine(options);
     machine.get_disk().restore_snapshot(snapshot.disks[index]);
     const auto recover_core = [&]() -> Task<Result<>> {
-      CO_ASSIGN_OR_RETURN(
-          std::unique_ptr<storage::Store> store,
-          co_await storage::Store::open({
-              .directory = server::get_store_directory(
-                  std::string(SimulatedCluster::kDataDirectory), get_core_id()),
-              .memory_bytes = kMemoryBytesPerCore * settings_.storage_memory_percent / 100,
-              .ignore_msb = settings_.sharding_ignore_msb,
-          }));
+      CO_ASSIGN_OR_RETURN(std::unique_ptr<storage::Store> store,
+                          co_await storage::Store::open({
+                              .directory = server::get_store_directory(
+                                  std::string(SimulatedCluster::kDataDirectory), get_core_id()),
+                              .memory_bytes = settings_.memory_bytes_per_core *
+                                              settings_.storage_memory_percent / 100,
+                              .ignore_msb = settings_.sharding_ignore_msb,
+                          }));
       // A Store lives as long as its process.
       co_return co_await read_store(*store.release(), index, snapshot.wall_time, contents);
     };

@@ -68,7 +68,8 @@ std::string_view get_fault_name(FaultKind kind);
 struct Settings {
   std::vector<uint32_t> core_counts;  // By node.
   int replication_factor = 3;
-  uint32_t storage_memory_percent = 0;  // Of kMemoryBytesPerCore.
+  size_t memory_bytes_per_core = kMemoryBytesPerCore;
+  uint32_t storage_memory_percent = 0;  // Of `memory_bytes_per_core`.
   uint32_t sharding_ignore_msb = 20;
   uint32_t replica_groupings = 2;
   bool uses_tracked_reads = true;

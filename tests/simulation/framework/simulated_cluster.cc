@@ -40,7 +40,7 @@ MachineOptions SimulatedCluster::make_machine_options(std::string name, IpAddres
       .name = std::move(name),
       .address = address,
       .core_count = core_count,
-      .memory_bytes_per_core = kMemoryBytesPerCore,
+      .memory_bytes_per_core = settings_.memory_bytes_per_core,
       .disk = {.device = std::move(device), .max_latency = settings_.max_disk_latency},
       .task_cost = settings_.task_cost,
   };
