@@ -20,6 +20,8 @@ struct QueryOptions {
   Duration max_timestamp_lead = kMaxTimestampLead;
   // See PurgeOptions::margin.
   Duration purge_margin = 5min;
+  // See WriteBatcher.
+  Duration write_batching_interval = 1ms;
   // A page ends at this size.
   size_t page_bytes = 1_MiB;
   size_t max_unpaged_result_bytes = 32_MiB;

@@ -141,6 +141,9 @@ std::vector<Setting> build_settings() {
           "cql_batching_interval_us", &C::cql_batching_interval_us, 0, 10000,
           "The time between a fully loaded core's reads of a client. It shrinks with the load."),
       define_setting(
+          "write_batching_interval_us", &C::write_batching_interval_us, 0us, 10ms,
+          "The time between a fully loaded core's batches of writes. It shrinks with the load."),
+      define_setting(
           "internode_send_interval_us", &C::internode_send_interval_us, 0, 10000,
           "The time between a fully loaded core's sends to a replica. It shrinks with the load."),
       define_setting("tracked_reads", &C::tracked_reads,

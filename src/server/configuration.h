@@ -69,6 +69,7 @@ struct Configuration {
   uint32_t max_connections = 30'000;
   ByteSize max_frame_size{16_MiB};
   uint32_t cql_batching_interval_us = 600;
+  std::chrono::microseconds write_batching_interval_us{1000};
   uint32_t internode_send_interval_us = 600;
   bool tracked_reads = true;
   bool allow_fields_after_recovery = false;

@@ -224,6 +224,7 @@ void create_client_services(Node& node) {
       cql::QueryOptions{.read_timeout = configuration.read_timeout_ms,
                         .write_timeout = configuration.write_timeout_ms,
                         .purge_margin = configuration.purge_margin_s,
+                        .write_batching_interval = configuration.write_batching_interval_us,
                         .statement_cache_bytes = get_memory_share(kStatementCacheMemoryFraction),
                         .inspector = create_node_inspector(node)});
   services.table_metrics = std::make_unique<TableMetrics>(cluster, *services.store);

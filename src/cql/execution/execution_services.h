@@ -5,6 +5,7 @@
 #include "cql/execution/concurrent_read_limiter.h"
 #include "cql/execution/long_job_runner.h"
 #include "cql/execution/pause_detector.h"
+#include "cql/execution/write_batcher.h"
 #include "cql/execution/write_time_estimator.h"
 #include "cql/query_options.h"
 #include "cql/value/uuid_generator.h"
@@ -30,6 +31,7 @@ struct ExecutionServices {
   UuidGenerator uuid_generator;
   PauseDetector pause_detector;
   WriteTimeEstimator write_times{write_clock, pause_detector, options.write_timeout};
+  WriteBatcher write_batcher{options.write_batching_interval};
   LongJobRunner long_jobs;
   // Keeps new passwords from queueing on the auxiliary thread ahead of logins.
   Semaphore password_hash_mutex{1};

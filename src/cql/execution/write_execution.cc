@@ -344,6 +344,7 @@ Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& cl
                                     ArrivalInterval arrival, StatementPointer statement,
                                     const protocol::QueryParameters& parameters,
                                     Response& response) {
+  co_await services.write_batcher.wait_for_batch();
   const auto& plan = std::get<ModificationPlan>(statement->plan->body);
   const ReplicaMap& replica_map = *statement->replica_maps[0];
   WriteSet writes(services, client, arrival, parameters.consistency, parameters.default_timestamp,
