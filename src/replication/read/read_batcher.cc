@@ -46,6 +46,7 @@ MonotonicTime get_check_time(const ReplicaPlan& plan) {
 
 struct ReadBatcher::CheckBatch {
   const ReadPlan& plan;
+  bool is_plan_reusable;
   ConsistencyLevel consistency;
   MonotonicTime deadline;
   absl::InlinedVector<CheckedRead, kMaxCheckCount> reads;
@@ -86,6 +87,8 @@ Task<> ReadBatcher::run_cache_batch(NewRead first_read) {
 }
 
 void ReadBatcher::start_read(BatchedRead& read, Operation operation) {
+  if (CheckBatch* batch = find_batch_with_plan(read))
+    return start_planned_read(read, batch->plan, batch);
   ReadPlan plan;
   if (Result<> status =
           planner_.plan_read(*read.replica_map, read.command, read.options, operation, plan);
@@ -94,11 +97,25 @@ void ReadBatcher::start_read(BatchedRead& read, Operation operation) {
   }
   if (is_local_answer_sufficient(plan)) {
     if (complete_from_cache(read, metrics_.digest_reads)) return;
-    return run_single_read(read, std::move(plan), /*may_be_cached=*/false);
+    return run_single_read(read, plan, /*may_be_cached=*/false);
   }
+  start_planned_read(read, plan, nullptr);
+}
+
+ReadBatcher::CheckBatch* ReadBatcher::find_batch_with_plan(const BatchedRead& read) {
+  for (CheckBatch* batch : open_check_batches_) {
+    if (batch->is_plan_reusable && batch->reads.size() < kMaxCheckCount &&
+        planner_.can_reuse_plan(*batch->reads[0].read, batch->plan, read)) {
+      return batch;
+    }
+  }
+  return nullptr;
+}
+
+void ReadBatcher::start_planned_read(BatchedRead& read, const ReadPlan& plan, CheckBatch* batch) {
   CheckedRead checked{&read, rule_.open_view(read.command.key)};
   if (!plan.is_tracked || !should_check_in_batch(plan, checked.view)) [[unlikely]] {
-    return run_single_read(read, std::move(plan), /*may_be_cached=*/true);
+    return run_single_read(read, plan, /*may_be_cached=*/true);
   }
   // A hit is read after the check, by when its rows have reached the CPU cache. If only a read can
   // tell, that happens now, so that a miss does not start its disk read a round trip late.
@@ -107,10 +124,10 @@ void ReadBatcher::start_read(BatchedRead& read, Operation operation) {
     read.early_result_.partition.reserve(kInitialResultCapacity);
     if (!local_replica_.try_read_cached(read.command, read.early_result_)) {
       read.early_result_ = {};
-      return run_single_read(read, std::move(plan), /*may_be_cached=*/false);
+      return run_single_read(read, plan, /*may_be_cached=*/false);
     }
   }
-  add_check(checked, plan);
+  add_check(checked, plan, batch);
 }
 
 bool ReadBatcher::should_check_in_batch(const ReplicaPlan& plan, TrackedReadRule::View view) {
@@ -133,9 +150,9 @@ bool ReadBatcher::complete_from_cache(BatchedRead& read, Counter& protocol_count
   return true;
 }
 
-void ReadBatcher::run_single_read(BatchedRead& read, ReadPlan plan, bool may_be_cached) {
+void ReadBatcher::run_single_read(BatchedRead& read, const ReadPlan& plan, bool may_be_cached) {
   read.continue_read(single_reader_.execute_read(
-      {*read.replica_map, read.command, read.options, std::move(plan)}, may_be_cached));
+      {*read.replica_map, read.command, read.options, plan}, may_be_cached));
 }
 
 // The check of a heavy key already serves many coalesced reads, all of which would wait.
@@ -143,22 +160,28 @@ bool ReadBatcher::is_urgent(const BatchedRead& read) const {
   return hot_keys_.is_heavy(read.command.key.table_id, read.command.key.token);
 }
 
-void ReadBatcher::add_check(CheckedRead checked, const ReadPlan& plan) {
+void ReadBatcher::add_check(CheckedRead checked, const ReadPlan& plan, CheckBatch* batch) {
   const RequestOptions& options = checked.read->options;
-  const auto open_batch = std::ranges::find_if(open_check_batches_, [&](const CheckBatch* batch) {
-    return batch->reads.size() < kMaxCheckCount && batch->consistency == options.consistency &&
-           have_same_replicas(batch->plan, plan);
-  });
-  if (open_batch == open_check_batches_.end()) return spawn(run_check_batch(checked, plan));
-  CheckBatch& batch = **open_batch;
-  batch.deadline = std::min(batch.deadline, options.deadline);
-  batch.reads.push_back(checked);
-  if (batch.reads.size() == kMaxCheckCount || is_urgent(*checked.read)) batch.is_due.set();
+  if (batch == nullptr) {
+    const auto open_batch = std::ranges::find_if(open_check_batches_, [&](const CheckBatch* other) {
+      return other->reads.size() < kMaxCheckCount && other->consistency == options.consistency &&
+             have_same_replicas(other->plan, plan);
+    });
+    if (open_batch == open_check_batches_.end()) return spawn(run_check_batch(checked, plan));
+    batch = *open_batch;
+  }
+  batch->deadline = std::min(batch->deadline, options.deadline);
+  batch->reads.push_back(checked);
+  if (batch->reads.size() == kMaxCheckCount || is_urgent(*checked.read)) batch->is_due.set();
 }
 
 Task<> ReadBatcher::run_check_batch(CheckedRead first_read, ReadPlan plan) {
   const RequestOptions& first_options = first_read.read->options;
-  CheckBatch batch{plan, first_options.consistency, first_options.deadline, {first_read}};
+  CheckBatch batch{plan,
+                   planner_.is_plan_reusable(*first_read.read, plan),
+                   first_options.consistency,
+                   first_options.deadline,
+                   {first_read}};
   open_check_batches_.push_back(&batch);
   const MonotonicTime check_time = std::min(get_check_time(plan), batch.deadline);
   if (check_time > get_cached_time() && !is_urgent(*first_read.read)) {

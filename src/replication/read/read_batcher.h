@@ -46,12 +46,16 @@ class ReadBatcher {
 
   Task<> run_cache_batch(NewRead first_read);
   void start_read(BatchedRead& read, Operation operation);
+  // Returns an open batch whose plan `read` can use, or null.
+  CheckBatch* find_batch_with_plan(const BatchedRead& read);
+  // `batch` is the open batch that owns `plan`, or null.
+  void start_planned_read(BatchedRead& read, const ReadPlan& plan, CheckBatch* batch);
   bool should_check_in_batch(const ReplicaPlan& plan, TrackedReadRule::View view);
   // Returns false, and leaves `read` unfinished, after a cache miss.
   bool complete_from_cache(BatchedRead& read, Counter& protocol_count);
-  void run_single_read(BatchedRead& read, ReadPlan plan, bool may_be_cached);
+  void run_single_read(BatchedRead& read, const ReadPlan& plan, bool may_be_cached);
   bool is_urgent(const BatchedRead& read) const;
-  void add_check(CheckedRead checked, const ReadPlan& plan);
+  void add_check(CheckedRead checked, const ReadPlan& plan, CheckBatch* batch);
   Task<> run_check_batch(CheckedRead first_read, ReadPlan plan);
   void complete_read(const CheckedRead& checked, const ReadPlan& plan, bool is_confirmed);
 

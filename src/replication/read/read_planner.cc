@@ -20,6 +20,28 @@ Result<> ReadPlanner::plan_read(const ReplicaMap& replica_map, const ReadCommand
   return {};
 }
 
+bool ReadPlanner::is_plan_reusable(const BatchedRead& read, const ReadPlan& plan) const {
+  return read.replica_map->get_next_placement() == nullptr &&
+         read.options.required_replica_mask == 0 && planner_.have_equal_core_counts(plan);
+}
+
+bool ReadPlanner::can_reuse_plan(const BatchedRead& planned, const ReadPlan& plan,
+                                 const BatchedRead& read) {
+  const RequestOptions& options = read.options;
+  if (read.replica_map != planned.replica_map ||
+      options.consistency != planned.options.consistency ||
+      options.schema_epoch != plan.versions.schema || options.required_replica_mask != 0 ||
+      read.command.bypass_cache) {
+    return false;
+  }
+  const std::span<const NodeId> nodes = read.replica_map->get_replicas(read.command.key.token);
+  const auto is_replica = [&](const PlannedReplica& target) {
+    return std::ranges::find(nodes, target.node) != nodes.end();
+  };
+  return nodes.size() == plan.replicas.size() && std::ranges::all_of(plan.replicas, is_replica) &&
+         planner_.is_admissible(read.command.key.table_id, options, plan.versions);
+}
+
 bool ReadPlanner::can_track_read(const ReplicaMap& replica_map, const ReadCommand& command,
                                  ConsistencyLevel consistency, const ReplicaPlan& plan) const {
   const Token token = command.key.token;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "model/read_command.h"
+#include "replication/batched_read.h"
 #include "replication/delivery/delivery_tracker.h"
 #include "replication/request/request_planner.h"
 
@@ -40,6 +41,12 @@ class ReadPlanner {
   // Fills the empty `plan`. Errors: those of RequestPlanner::plan_request().
   Result<> plan_read(const ReplicaMap& replica_map, const ReadCommand& command,
                      const RequestOptions& request, Operation operation, ReadPlan& plan);
+
+  // Whether other reads may use the tracked `plan` of `read`, if can_reuse_plan() agrees.
+  bool is_plan_reusable(const BatchedRead& read, const ReadPlan& plan) const;
+  // Whether the tracked `plan` of `planned` is also that of `read`, except for changes in the
+  // liveness of its replicas since it was made. Requires is_plan_reusable().
+  bool can_reuse_plan(const BatchedRead& planned, const ReadPlan& plan, const BatchedRead& read);
 
   // During a handover, tells whether the responsive replicas that are in both placements satisfy
   // `consistency` in both, so that Operation::common_replica_read can succeed.

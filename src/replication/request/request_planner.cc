@@ -32,6 +32,12 @@ Task<> RequestPlanner::wait_for_admitted_nodes(const ReplicaMap& replica_map, To
   }
 }
 
+bool RequestPlanner::have_equal_core_counts(const ReplicaPlan& plan) const {
+  return std::ranges::all_of(plan.replicas, [&](const PlannedReplica& target) {
+    return cluster_.get_metadata()->get_node(target.node).core_count == get_core_count();
+  });
+}
+
 // A new node accepts connections before it serves requests, and is marked up only afterwards.
 bool RequestPlanner::is_starting(const PlannedReplica& target) const {
   return get_cached_time() < start_deadlines_[target.node] &&

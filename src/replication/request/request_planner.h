@@ -33,6 +33,14 @@ class RequestPlanner {
     return metrics_.report_failure(plan.quorum.describe_failure(operation == Operation::write));
   }
 
+  // Whether plan_request() would not refuse `request` for its metadata or its deadline.
+  bool is_admissible(TableId table_id, const RequestOptions& request,
+                     const SenderVersions& versions) {
+    return get_cached_time() < request.deadline && gate_.check_table(table_id, versions);
+  }
+  // Whether each token of this core has the same core on all nodes of `plan`.
+  bool have_equal_core_counts(const ReplicaPlan& plan) const;
+
  private:
   bool is_starting(const PlannedReplica& target) const;
   bool needs_starting_node(const ReplicaMap& replica_map, Token token,
