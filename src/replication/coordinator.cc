@@ -97,8 +97,8 @@ struct Coordinator::Components {
                         read_rounds, write_rounds, metrics};
   SingleReader single_reader{local_replica, tracked_read_rule, hot_keys,
                              read_rounds,   repairer,          metrics};
-  ReadBatcher batcher{local_replica, tracked_read_rule, hot_keys, read_rounds,
-                      read_planner,  single_reader,     metrics};
+  ReadBatcher batcher{local_replica, tracked_read_rule, hot_keys,      selector,
+                      read_rounds,   read_planner,      single_reader, metrics};
   ViewReader view_reader{rpc,          cluster,     local_replica, tracked_read_rule,
                          read_planner, read_rounds, repairer,      metrics};
   ReadCoordinator reads{cluster,       read_planner, coalescer, batcher,

@@ -1,5 +1,7 @@
 #include "replication/read/read_batcher.h"
 
+#include "model/replica_order.h"
+
 namespace widecore::replication {
 namespace {
 
@@ -52,6 +54,17 @@ struct ReadBatcher::CheckBatch {
   absl::InlinedVector<CheckedRead, kMaxCheckCount> reads;
   // Set once waiting for further reads gains nothing.
   Event is_due;
+};
+
+struct ReadBatcher::PendingMiss {
+  BatchedRead* read;  // Null once it has been left to SingleReader.
+  const Replica& local_replica;
+  MonotonicTime start_time;
+  bool is_loaded = false;
+  // Absent unless the check has succeeded. The batch refers to `read` until `is_checked` is set.
+  std::optional<NodeList> checkers{};
+  Event is_checked{};
+  Timer slow_read_timer{};
 };
 
 void ReadBatcher::add_read(BatchedRead& read, Operation operation) {
@@ -124,6 +137,10 @@ void ReadBatcher::start_planned_read(BatchedRead& read, const ReadPlan& plan, Ch
     read.early_result_.partition.reserve(kInitialResultCapacity);
     if (!local_replica_.try_read_cached(read.command, read.early_result_)) {
       read.early_result_ = {};
+      if (is_data_replica(read, plan)) [[likely]] {
+        run_miss(checked, plan, batch);
+        return;
+      }
       return run_single_read(read, plan, /*may_be_cached=*/false);
     }
   }
@@ -213,19 +230,106 @@ Task<> ReadBatcher::run_check_batch(CheckedRead first_read, ReadPlan plan) {
       local_replica_.prefetch_read(batch.reads[index + 1].read->command,
                                    storage::PrefetchStage::rows);
     }
+    const bool is_confirmed =
+        (mask & 1) != 0 && rule_.is_confirmed(checked.read->command.key, checked.view, checkers,
+                                              !round.has_unverified_answer());
+    failure_ratio_ += ((is_confirmed ? 0 : 1) - failure_ratio_) * kCheckedReadWeight;
     round.record_wait(checked.read->options.trace);
-    complete_read(checked, plan,
-                  (mask & 1) != 0 && rule_.is_confirmed(checked.read->command.key, checked.view,
-                                                        checkers, !round.has_unverified_answer()));
+    if (checked.miss == nullptr) {
+      complete_read(checked, plan, is_confirmed);
+    } else {
+      record_check(*checked.miss, checkers, is_confirmed);
+    }
     mask >>= 1;
     co_await yield_if_needed();
   }
 }
 
+bool ReadBatcher::is_data_replica(const BatchedRead& read, const ReadPlan& plan) {
+  const ReplicaMap& replica_map = *read.replica_map;
+  const Token token = read.command.key.token;
+  // restart_read() cannot repeat the plans of a handover.
+  return get_replica_order(replica_map, token).get_replica(0) == plan.replicas[0].node &&
+         !is_being_handed_over(replica_map, token) &&
+         local_replica_.can_serve_reads(read.command.key) &&
+         selector_.choose_data_replica(replica_map, plan, token) == 0;
+}
+
+DetachedTask ReadBatcher::run_miss(CheckedRead checked, const ReadPlan& plan, CheckBatch* batch) {
+  BatchedRead& read = *checked.read;
+  PendingMiss miss{&read, *plan.replicas[0].replica, get_cached_time()};
+  checked.miss = &miss;
+  add_check(checked, plan, batch);
+  Result<ReadResult> result = co_await local_replica_.read_partition(
+      {.command = read.command, .coordinator = plan.replicas[0].node, .versions = plan.versions});
+  if (miss.read == nullptr) co_return;
+  miss.is_loaded = true;
+  miss.slow_read_timer.cancel();
+  if (const Duration duration = get_cached_time() - miss.start_time;
+      duration >= RequestTrace::kMinWait && read.options.trace != nullptr &&
+      miss.is_checked.is_set()) [[unlikely]] {
+    read.options.trace->record_wait(duration, nullptr);
+  }
+  co_await miss.is_checked.wait();
+  if (!result) [[unlikely]] {
+    // The other replicas' disks would have to do more than the excess of this one.
+    if (result.error().code != ErrorCode::overloaded)
+      co_return restart_read(read, /*may_be_tracked=*/false);
+    co_return read.continue_read(
+        make_failed_read(metrics_.report_failure(std::move(result.error())).error()));
+  }
+  // A write may have arrived between the answer and the end of the disk read.
+  if (!miss.checkers || !rule_.is_confirmed(read.command.key, checked.view, *miss.checkers,
+                                            /*are_checkers_verified=*/true)) [[unlikely]] {
+    metrics_.unconfirmed_reads.increment();
+    co_return restart_read(read, /*may_be_tracked=*/true);
+  }
+  metrics_.local_tracked_reads.increment();
+  read.handle_result(*result);
+}
+
+void ReadBatcher::record_check(PendingMiss& miss, const NodeList& checkers, bool is_confirmed) {
+  if (is_confirmed) miss.checkers = checkers;
+  miss.is_checked.set();
+  if (miss.is_loaded) return;
+  miss.slow_read_timer.set_callback([this, &miss] { handle_slow_miss(miss); });
+  miss.slow_read_timer.arm_at(std::min(
+      miss.read->options.deadline, miss.start_time + ReplicaSelector::get_data_replica_timeout()));
+}
+
+void ReadBatcher::handle_slow_miss(PendingMiss& miss) {
+  const MonotonicTime now = get_cached_time();
+  const MonotonicTime deadline = miss.read->options.deadline;
+  const Duration elapsed = now - miss.start_time;
+  if (now < deadline) {
+    const RoundProgress progress{RequestKind::check, miss.start_time, deadline,
+                                 selector_.is_silent(miss.local_replica, now)};
+    if (!selector_.should_abandon_data_replica(miss.local_replica, elapsed, now) ||
+        !selector_.try_spend_hedge(progress)) {
+      return miss.slow_read_timer.arm_at(std::min(deadline, now + elapsed));
+    }
+    metrics_.hedges.increment();
+  }
+  BatchedRead& read = *std::exchange(miss.read, nullptr);
+  if (read.options.trace != nullptr) read.options.trace->record_wait(elapsed, nullptr);
+  spawn(SchedulingClass::read,
+        invoke_as_task([this, &read] { restart_read(read, /*may_be_tracked=*/false); }));
+}
+
+void ReadBatcher::restart_read(BatchedRead& read, bool may_be_tracked) {
+  ReadPlan plan;
+  if (Result<> status =
+          planner_.plan_read(*read.replica_map, read.command, read.options, Operation::read, plan);
+      !status) {
+    return read.continue_read(make_failed_read(std::move(status.error())));
+  }
+  plan.is_tracked &= may_be_tracked;
+  run_single_read(read, plan, /*may_be_cached=*/true);
+}
+
 void ReadBatcher::complete_read(const CheckedRead& checked, const ReadPlan& plan,
                                 bool is_confirmed) {
   BatchedRead& read = *checked.read;
-  failure_ratio_ += ((is_confirmed ? 0 : 1) - failure_ratio_) * kCheckedReadWeight;
   if (!is_confirmed) [[unlikely]] {
     metrics_.unconfirmed_reads.increment();
     run_single_read(read, plan, /*may_be_cached=*/true);

@@ -8,18 +8,19 @@
 namespace widecore::replication {
 
 // Executes reads as arrays of records. Those of one loop iteration are planned and look into the
-// cache together, so that their CPU cache misses overlap. The cached tracked reads with the same
-// replicas then share one check, until a send to their checker is due, and are completed together
-// after its answer. Any other read is left to SingleReader. One instance per core. See
-// journal/design/read-batching.md.
+// cache together, so that their CPU cache misses overlap. The tracked reads with the same
+// replicas then share one check, until a send to their checker is due. The hits are completed
+// together after its answer, and each miss once its disk read has ended too. Any other read is left
+// to SingleReader. One instance per core. See journal/design/read-batching.md.
 class ReadBatcher {
  public:
   ReadBatcher(LocalReplica& local_replica, const TrackedReadRule& rule, HotKeyMonitor& hot_keys,
-              ReadRoundFactory& rounds, ReadPlanner& planner, SingleReader& single_reader,
-              ReplicationMetrics& metrics)
+              ReplicaSelector& selector, ReadRoundFactory& rounds, ReadPlanner& planner,
+              SingleReader& single_reader, ReplicationMetrics& metrics)
       : local_replica_(local_replica),
         rule_(rule),
         hot_keys_(hot_keys),
+        selector_(selector),
         rounds_(rounds),
         planner_(planner),
         single_reader_(single_reader),
@@ -34,10 +35,12 @@ class ReadBatcher {
     BatchedRead* read = nullptr;
     Operation operation = Operation::read;
   };
+  struct PendingMiss;
   struct CheckedRead {
     BatchedRead* read = nullptr;
     TrackedReadRule::View view;
     bool has_early_result = false;
+    PendingMiss* miss = nullptr;  // Set if the read is loading its partition meanwhile.
   };
   struct CheckBatch;
 
@@ -57,11 +60,20 @@ class ReadBatcher {
   bool is_urgent(const BatchedRead& read) const;
   void add_check(CheckedRead checked, const ReadPlan& plan, CheckBatch* batch);
   Task<> run_check_batch(CheckedRead first_read, ReadPlan plan);
+  // Whether this core should read the key from its disk.
+  bool is_data_replica(const BatchedRead& read, const ReadPlan& plan);
+  // Reads the disk while the check waits in a batch. `plan` and `batch` need not outlive the call.
+  DetachedTask run_miss(CheckedRead checked, const ReadPlan& plan, CheckBatch* batch);
+  void record_check(PendingMiss& miss, const NodeList& checkers, bool is_confirmed);
+  void handle_slow_miss(PendingMiss& miss);
+  // Plans `read` again, and leaves it to SingleReader.
+  void restart_read(BatchedRead& read, bool may_be_tracked);
   void complete_read(const CheckedRead& checked, const ReadPlan& plan, bool is_confirmed);
 
   LocalReplica& local_replica_;
   const TrackedReadRule& rule_;
   HotKeyMonitor& hot_keys_;
+  ReplicaSelector& selector_;
   ReadRoundFactory& rounds_;
   ReadPlanner& planner_;
   SingleReader& single_reader_;
