@@ -85,6 +85,25 @@ ElementList split_candidate(const Condition& condition, Bytes candidate) {
   return split_elements(condition.has_list_value ? type.parameters[0] : type, candidate);
 }
 
+// Whether each of `conditions` compares one column with one value.
+bool has_single_prefix(std::span<const Condition> conditions) {
+  return std::ranges::all_of(conditions, [](const Condition& condition) {
+    return condition.op == RelationOperator::equal && !condition.is_tuple;
+  });
+}
+
+// Requires has_single_prefix(conditions), so there are no combinations to enumerate.
+Result<> append_single_prefix(ByteBuffer& prefix, std::span<const Condition> conditions,
+                              EvaluationContext& context) {
+  for (const Condition& condition : conditions) {
+    const ColumnSchema& column = condition.columns[0];
+    ASSIGN_OR_RETURN(const Bytes value,
+                     evaluate_required_term(condition.values[0], context, column.name));
+    RETURN_IF_ERROR(append_clustering_value(prefix, column, value, context));
+  }
+  return {};
+}
+
 // A range relative to a prefix.
 struct SuffixRange {
   std::string start;
@@ -199,6 +218,12 @@ Result<ExactKeys> evaluate_exact_keys(const Restrictions& restrictions,
 Result<BytesList> evaluate_clustering_prefixes(const Restrictions& restrictions,
                                                EvaluationContext& context) {
   const std::vector<Condition>& conditions = restrictions.clustering_prefix;
+  if (has_single_prefix(conditions)) [[likely]] {
+    ByteBuffer prefix;
+    RETURN_IF_ERROR(append_single_prefix(prefix, conditions, context));
+    if (prefix.size() <= kMaxProductBytes)
+      return BytesList{context.arena.store_buffer(std::move(prefix))};
+  }
   Result<BytesList> prefixes = encode_combinations(
       conditions, context, [&](ByteBuffer& prefix, const auto& candidates) -> Result<> {
         for (size_t index = 0; index < conditions.size(); ++index) {

@@ -113,19 +113,33 @@ char* store_row(char* destination, const EntryCursor& entry, RowTranscoder trans
   for (const RowLayout::OutputStep step : steps) {
     if (step.kind == Kind::partition_input) max_growth += inputs[step.operand].get_bytes().size();
   }
+  char* destination = output.data() + output.size();
+  // An entry of this size or more may exceed the capacity of `output`, or `byte_limit`.
+  const auto get_free_bytes = [&] {
+    return static_cast<ptrdiff_t>(std::min(output.capacity(), byte_limit) - max_growth -
+                                  output.size());
+  };
+  ptrdiff_t free_bytes = get_free_bytes();
   uint32_t row_count = 0;
   for (; row_count < max_row_count && cursor.is_valid() && cursor.is_row(); ++row_count) {
     const Bytes bytes = cursor.get_bytes();
-    const size_t offset = output.size();
-    if (source_end - bytes.end() < ptrdiff_t{kCopyBlockSize} ||
-        offset + bytes.size() + max_growth >= byte_limit) {
-      break;
+    if (source_end - bytes.end() < ptrdiff_t{kCopyBlockSize}) break;
+    if (std::ssize(bytes) >= free_bytes) [[unlikely]] {
+      const size_t offset = destination - output.data();
+      if (offset + bytes.size() + max_growth >= byte_limit) break;
+      output.resize(offset);
+      output.extend(bytes.size() + max_growth);
+      output.resize(offset);
+      destination = output.data() + offset;
+      free_bytes = get_free_bytes();
     }
-    const char* const end = store_row(output.extend(bytes.size() + max_growth), cursor, transcoder);
-    output.resize(end == nullptr ? offset : end - output.data());
+    char* const end = store_row(destination, cursor, transcoder);
     if (end == nullptr) break;
+    free_bytes -= end - destination;
+    destination = end;
     cursor.advance();
   }
+  output.resize(destination - output.data());
   entry = cursor;
   return row_count;
 }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/encoding.h"
 #include "protocol/frame.h"
 
 namespace widecore::server {
@@ -22,8 +23,12 @@ class ResponseSizeEstimator {
     constexpr size_t kIdentitySize = 16;
     const size_t offset = opcode == protocol::Opcode::execute ? sizeof(uint16_t) : sizeof(int32_t);
     if (body.size() < offset) return 0;
-    return std::hash<Bytes>()(body.substr(offset, kIdentitySize)) % kEntryCount +
-           (is_scan ? kEntryCount : 0);
+    const Bytes identity = body.substr(offset, kIdentitySize);
+    // A statement id is a hash already.
+    const size_t hash = opcode == protocol::Opcode::execute && identity.size() == kIdentitySize
+                            ? load_little_endian<uint64_t>(identity.data())
+                            : std::hash<Bytes>()(identity);
+    return hash % kEntryCount + (is_scan ? kEntryCount : 0);
   }
 
   // Returns nothing before the first response.
