@@ -48,6 +48,18 @@ class TrackedReadTest : public testing::Test {
     disk.min_latency = disk.max_latency = latency;
   }
 
+  // Leaves the written keys delivered everywhere, and only on the disk of node 0.
+  void move_data_to_disk() {
+    cluster.simulation.run_for(1s);
+    ASSERT_OK(cluster.simulation.run_task(
+        cluster.get_machine(0), [&] { return cluster.get_node(0).stores[0]->compact_sstables(); }));
+  }
+  Task<Result<ReadResult>> read_on_first_node(std::string read_key) {
+    co_return co_await cluster.get_node(0).coordinators[0]->read(
+        cluster.get_replica_map(), {.key = make_partition_key(read_key), .now = kNow},
+        ReplicaCluster::make_options(quorum));
+  }
+
   ReplicaCluster cluster{{{1}, {1}, {1}}};
   const std::string key = find_preferred_key(0);
 };
@@ -141,6 +153,52 @@ TEST_F(TrackedReadTest, BatchedCheckRejectsOnlyKeyWithPendingWrite) {
   }
   EXPECT_EQ(count_unconfirmed_reads() - old_unconfirmed_count, 1);
   EXPECT_LT(count_frames() - old_frame_count, kKeyCount / 4);
+}
+
+TEST_F(TrackedReadTest, MissesShareOneCheckThatRejectsOnlyKeyWithPendingWrite) {
+  constexpr int kKeyCount = 40;
+  constexpr int kChangedIndex = 30;
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_OK(cluster.write_partition(0, find_preferred_key(0, index),
+                                      make_row_write(1, 1, 10, "old"), all));
+  }
+  move_data_to_disk();
+  partition_nodes(0, 2);
+  ASSERT_OK(cluster.write_partition(2, find_preferred_key(0, kChangedIndex),
+                                    make_row_write(1, 1, 20, "new")));
+
+  const double old_frame_count = cluster.read_metric(0, "widecore_rpc_sent_frames_total");
+  const auto results = cluster.simulation.run_task(cluster.get_machine(0), [&] {
+    std::vector<Task<Result<ReadResult>>> reads(kKeyCount);
+    for (int index = 0; index < kKeyCount; ++index)
+      reads[index] = read_on_first_node(find_preferred_key(0, index));
+    return when_all(std::move(reads));
+  });
+  for (int index = 0; index < kKeyCount; ++index) {
+    EXPECT_THAT(list_row_values({}, results[index].value()),
+                ElementsAre(index == kChangedIndex ? "new" : "old"));
+  }
+  EXPECT_GE(cluster.read_metric(0, "widecore_cache_misses_total"), kKeyCount);
+  EXPECT_LT(cluster.read_metric(0, "widecore_rpc_sent_frames_total") - old_frame_count,
+            kKeyCount / 2);
+}
+
+TEST_F(TrackedReadTest, MissReturnsNoUndeliveredWriteThatArrivesAfterItsCheck) {
+  ASSERT_OK(write_value(0, 10, "old", all));
+  move_data_to_disk();
+  // The schema lease of this write also covers the next one.
+  ASSERT_OK(cluster.write_partition(0, "other", make_row_write(1, 1, 10, "value"), one));
+  set_disk_latency(0, 8ms);
+  std::optional<Result<ReadResult>> result;
+  cluster.get_machine(0).spawn_task([&]() -> Task<> { result = co_await read_on_first_node(key); });
+  cluster.simulation.run_for(2ms);
+  set_disk_latency(0, 100us);
+  cluster.simulation.isolate_machine(cluster.get_machine(0));
+  ASSERT_FALSE(result.has_value());
+  ASSERT_OK(write_value(0, 20, "new", one));
+  ASSERT_FALSE(result.has_value());
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return result.has_value(); }, 2s));
+  EXPECT_FALSE(result->has_value());
 }
 
 TEST_F(TrackedReadTest, CheckerRemembersPendingWriteAfterFlushAndRestart) {
