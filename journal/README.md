@@ -76,6 +76,8 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Moving ranges between nodes](design/topology-changes.md)
 - [Tracked reads](design/tracked-reads.md)
 - [Renamed fields and legacy keys](design/user-type-keys.md)
+- [Batching writes, and other costs above the storage engine](design/write-batching.md)
+- [An explicit outcome of failed writes](design/write-outcome.md)
 
 ## Measurements and test campaigns
 
