@@ -15,15 +15,15 @@ template <typename Function>
 void run_on_busy_core(Function function) {
   run_in_simulation(
       [&]() -> Task<> {
-        bool is_finished = false;
+        Event is_finished;
         WaitGroup load;
         const auto spin = [&]() -> Task<> {
-          while (!is_finished) co_await yield_now();
+          while (!is_finished.is_set()) co_await yield_now();
         };
         load.spawn(spin());
         while (scale_batching_interval(kInterval) < kInterval) co_await sleep_for(10ms);
         co_await function();
-        is_finished = true;
+        is_finished.set();
         co_await load.wait();
       },
       {.task_cost = 20us});
