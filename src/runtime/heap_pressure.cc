@@ -9,8 +9,8 @@ namespace {
 
 // Fractions of the budget. The difference absorbs a burst of requests, and the remainder is for the
 // allocator's unused memory and for the requests that still run while the heap is exhausted.
-constexpr double kCacheTargetFraction = 0.87;
-constexpr double kExhaustionFraction = 0.91;
+constexpr double kCacheTargetFraction = 0.90;
+constexpr double kExhaustionFraction = 0.935;
 // What a process allocates whatever its budget is.
 constexpr size_t kFixedHeapBytes = 8_MiB;
 constexpr size_t kGateBufferDivisor = 32;

@@ -22,6 +22,8 @@ namespace {
 
 constexpr size_t kMinMemoryBytes = 1_MiB;
 constexpr double kMaxReservedFraction = 0.9;
+// A memtable is sealed at half of their capacity, so they exceed this only while flushes are slow.
+constexpr double kUsualMemtableFraction = 0.6;
 constexpr size_t kMinLogAlignment = 512;
 constexpr size_t kPrefetchGroupSize = 12;
 // A busy core with few disk reads per second spends more on cache compression than it saves.
@@ -38,7 +40,8 @@ struct Budget {
       : memtable_bytes(scale_size(options.memory_bytes, options.memtable_fraction)),
         resident_run_bytes(scale_size(options.memory_bytes, options.resident_run_fraction)),
         log_queue_bytes(std::min(options.memory_bytes / 16, 4_MiB)),
-        cache_and_index_bytes(options.memory_bytes - memtable_bytes - resident_run_bytes -
+        usual_memtable_bytes(scale_size(memtable_bytes, kUsualMemtableFraction)),
+        cache_and_index_bytes(options.memory_bytes - usual_memtable_bytes - resident_run_bytes -
                               log_queue_bytes),
         segment_bytes(
             options.log_segment_bytes != 0
@@ -53,6 +56,7 @@ struct Budget {
   size_t memtable_bytes;
   size_t resident_run_bytes;
   size_t log_queue_bytes;
+  size_t usual_memtable_bytes;
   size_t cache_and_index_bytes;
   size_t segment_bytes;
   // Overwrites and sync padding fill the log faster than the memtable. This bounds replay time.
@@ -280,13 +284,16 @@ Task<> Store::Components::run_write_loop() {
   }
 }
 
-// The cache gets what the indexes leave of their common share, and what the heap has left.
+// The cache gets what the indexes and unusually large memtables leave of its share, and what the
+// heap has left once the memtables have their usual size.
 Task<> Store::Components::resize_cache() {
-  const auto share =
-      static_cast<int64_t>(budget.cache_and_index_bytes -
-                           std::min(tree->get_index_bytes(), budget.cache_and_index_bytes));
-  const int64_t available =
-      static_cast<int64_t>(cache.get_memory_bytes()) + measure_cache_headroom();
+  const int64_t memtable_excess = static_cast<int64_t>(memtables.get_memory_bytes()) -
+                                  static_cast<int64_t>(budget.usual_memtable_bytes);
+  const size_t taken_bytes = tree->get_index_bytes() + std::max<int64_t>(memtable_excess, 0);
+  const auto share = static_cast<int64_t>(budget.cache_and_index_bytes -
+                                          std::min(taken_bytes, budget.cache_and_index_bytes));
+  const int64_t available = static_cast<int64_t>(cache.get_memory_bytes()) +
+                            measure_cache_headroom() + std::min<int64_t>(memtable_excess, 0);
   cache.set_capacity(std::clamp(available, share / kMinCacheShareDivisor, share));
   while (cache.is_over_capacity() || cache.needs_compaction()) {
     if (cache.is_over_capacity()) {
