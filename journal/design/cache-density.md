@@ -39,8 +39,32 @@ So misses fall by 10 to 12%, and the cache costs 0.6 us less. A tenth more memor
 **The cost** is slower adaptation. When the popularity of all keys is reversed, the next quarter has 0.337 misses instead of 0.296, and the one after it 0.256 instead of 0.244.
 Hits also cost 0.3 us more per operation, because more of them decompress.
 
+## Keeping only the newest rows
+
+Three fifths of the reads need only the newest row of each feature, which is 40% of a partition after the load and 25% after five minutes of appends. A calculation with known
+probabilities promised 7% fewer misses at first and 23% at the end, if the cache kept those rows for more users and whole partitions for fewer.
+
+An evicted partition is now demoted to its group heads if they beat the recent victims. The heads are weighted by the table's share of grouped reads, and a whole partition by the share of
+the other reads over the share of the other bytes. Both shares are measured, so a table without grouped reads behaves as before.
+
+| Change, each added to the row above | First | Last | us |
+|---|---|---|---|
+| The chosen row above | 0.212 | 0.267 | 2.1 |
+| **Demotion** | 0.200 | 0.248 | 2.2 |
+| **No splitting below 32 KiB in a full cache** | 0.198 | 0.239 | 2.6 |
+| Epochs of 44 hits per entry instead of 64; not adopted | 0.198 | 0.236 | 2.8 |
+
+Demotion alone gains 7% with Zipf 0.99 too. Requiring 1.4 or 0.7 times the victims' score was 1 to 3% worse. It gains less than calculated because 30% of the cache holds hot partitions,
+which stay whole. After the reversal of all popularities it has 0.348 and 0.266 misses. The heads of large partitions are valid for 10 minutes, which would have passed a benchmark of five. In a large cache at a low rate
+a demoted entry would have expired before its first read, so these are valid for 6 hours.
+
+## More memory
+
+The heap of a core of 256 MiB held 207 to 220 MB of its 268. The cache now uses two fifths of the memtables' share, `storage_memory_percent` is 86 instead of 82, and the heap's two limits are
+90% and 93.5% instead of 87% and 91%. The cache grew from 128 to 142 MB. With 90, 93% and 96% it had 144 MB, and four times the capacity with 30% writes brought resident memory to 300.2 MiB, where the limit is 300.8. With the chosen values it reached 297.1 MiB.
+
 ## Wrong guesses
 
 - **Finer size classes are nearly free.** Each class leaves half a page of 256 KiB unused, so 16 classes lost more than they saved in this cache. Their number now follows the square root of the capacity.
-- **The cache could borrow what the memtables and resident runs do not use.** On average that is 4% of the budget, but it is all in use at each flush, so the cache would only evict and reload. Not built.
+- **The cache could borrow all that the memtables and resident runs do not use.** Most of it is in use at each flush, so the cache would only evict and reload.
 - **Writes cause two thirds of the compression.** They caused one third. The rest came from partitions that crossed the threshold at every halving of the counts, or entered and left the main queue on noisy counts.

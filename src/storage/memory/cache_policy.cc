@@ -30,6 +30,7 @@ constexpr size_t kMinEpochNodeCount = 256;
 constexpr double kMissCostBytes = 32_KiB;
 // A victim is the worst of at least this many nodes of the main queue.
 constexpr size_t kMinSampleCount = 8;
+constexpr double kVictimSampleWeight = 1.0 / 64;
 constexpr size_t kMaxStepCount = 64;
 
 void prefetch_node(const CachePolicy::Node& node) {
@@ -71,7 +72,8 @@ void CachePolicy::add_ghost(const Node& node) {
   evicted_units_[is_in_window] += node.state_.size_bytes / kEvictionUnitBytes;
   auto& ghosts = get_ghost_set(node.hash).ghosts;
   // The set is ordered from old to new, so the oldest of those with the least count is replaced.
-  const auto replaced = std::ranges::min_element(ghosts, {}, [this](const Ghost& ghost) {
+  const auto replaced = std::ranges::min_element(ghosts, {}, [&](const Ghost& ghost) {
+    if (ghost.hash_suffix == static_cast<uint16_t>(node.hash)) return -2;  // It was readmitted.
     return ghost.read_count == 0 ? -1 : decay_count(ghost.read_count, ghost.epoch);
   });
   *std::copy(replaced + 1, ghosts.end(), replaced) = {
@@ -79,10 +81,14 @@ void CachePolicy::add_ghost(const Node& node) {
       epoch_, evicted_units_[is_in_window]};
 }
 
+double CachePolicy::compute_score(uint8_t read_count, float weight, size_t size_bytes) {
+  return read_count * weight * (1.0 / size_bytes + 1 / kMissCostBytes);
+}
+
 double CachePolicy::compute_score(const Node& node) const {
   if (is_hot(node)) return std::numeric_limits<double>::infinity();
-  return get_read_count(node) *
-         (1.0 / (node.state_.size_bytes + node.saved_bytes) + 1 / kMissCostBytes);
+  return compute_score(get_read_count(node), node.weight,
+                       node.state_.size_bytes + node.saved_bytes);
 }
 
 void CachePolicy::advance_epoch_if_due() {
@@ -95,10 +101,11 @@ void CachePolicy::advance_epoch_if_due() {
   epoch_written_bytes_ = 0;
 }
 
-void CachePolicy::insert_node(Node& node, size_t size_bytes) {
+void CachePolicy::insert_node(Node& node, size_t size_bytes, uint8_t min_read_count) {
   epoch_progress_ += kEpochHitsPerMiss;
   advance_epoch_if_due();
-  const uint8_t read_count = consume_ghost(node.hash, size_bytes) + 1;
+  const uint8_t read_count =
+      std::max<uint8_t>(consume_ghost(node.hash, size_bytes) + 1, min_read_count);
   node.state_ = {.size_bytes = size_bytes,
                  .read_count = std::min(read_count, kMaxReadCount),
                  .epoch = epoch_,
@@ -112,6 +119,16 @@ void CachePolicy::insert_node(Node& node, size_t size_bytes) {
   }
 }
 
+void CachePolicy::readmit_node(const Node& evicted, Node& node, size_t size_bytes) {
+  node.hash = evicted.hash;
+  node.state_ = evicted.state_;
+  node.state_.size_bytes = size_bytes;
+  node.state_.is_in_window = false;
+  main_.push_back(node);
+  main_bytes_ += size_bytes;
+  ++node_count_;
+}
+
 void CachePolicy::resize_node(Node& node, size_t size_bytes) {
   get_queue_bytes(node) += size_bytes - static_cast<size_t>(node.state_.size_bytes);
   node.state_.size_bytes = size_bytes;
@@ -119,6 +136,7 @@ void CachePolicy::resize_node(Node& node, size_t size_bytes) {
 
 void CachePolicy::replace_node(Node& node, Node& replacement) {
   replacement.hash = node.hash;
+  replacement.weight = node.weight;
   replacement.state_ = node.state_;
   replacement.link_before(node);
   node.unlink();
@@ -180,6 +198,9 @@ CachePolicy::Node& CachePolicy::select_victim(TrimFunction trim_entry) {
 
 CachePolicy::Node& CachePolicy::evict_node(TrimFunction trim_entry) {
   Node& victim = select_victim(trim_entry);
+  if (!victim.state_.is_in_window && !is_hot(victim)) {
+    victim_score_ += (compute_score(victim) - victim_score_) * kVictimSampleWeight;
+  }
   add_ghost(victim);
   remove_node(victim);
   if (!window_.empty()) prefetch_node(window_.front());

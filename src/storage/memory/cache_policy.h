@@ -27,6 +27,9 @@ class CachePolicy {
     uint64_t hash = 0;
     // By compression. Scores ignore the saving, because new entries do not have it yet.
     uint32_t saved_bytes = 0;
+    // Scales the score, if an eviction loses only some of the reads or frees only some of the
+    // bytes.
+    float weight = 1;
 
    private:
     friend class CachePolicy;
@@ -71,7 +74,13 @@ class CachePolicy {
   // Writes end an epoch too, so that growing entries are trimmed.
   void record_write(size_t size_bytes) { epoch_written_bytes_ += size_bytes; }
   // Adds the node of a key that was just missed. `node.hash` must be set.
-  void insert_node(Node& node, size_t size_bytes);
+  void insert_node(Node& node, size_t size_bytes, uint8_t min_read_count = 0);
+  // Tells whether an evicted node would be worth keeping with another weight and size.
+  bool should_readmit(const Node& node, float weight, size_t size_bytes) const {
+    return compute_score(get_read_count(node), weight, size_bytes) > victim_score_;
+  }
+  // Adds `node` to the main queue, with the hash and the read count of `evicted`.
+  void readmit_node(const Node& evicted, Node& node, size_t size_bytes);
   void resize_node(Node& node, size_t size_bytes);
   // `replacement` takes the position, hash and size of `node`, which is then unlinked.
   static void replace_node(Node& node, Node& replacement);
@@ -109,6 +118,7 @@ class CachePolicy {
   // Returns the read count of the key's ghost, or 0, and removes the ghost.
   uint8_t consume_ghost(uint64_t hash, size_t size_bytes);
   void add_ghost(const Node& node);
+  static double compute_score(uint8_t read_count, float weight, size_t size_bytes);
   double compute_score(const Node& node) const;
   void advance_epoch_if_due();
   void advance_sweep(TrimFunction trim_entry);
@@ -128,6 +138,7 @@ class CachePolicy {
   size_t node_count_ = 0;
   // The size of all that was evicted from the main queue and from the window. It wraps.
   std::array<uint32_t, 2> evicted_units_{};
+  double victim_score_ = 0;  // The moving average of those that were evicted from the main queue.
   uint8_t epoch_ = 0;
   size_t epoch_progress_ = 0;
   size_t epoch_written_bytes_ = 0;

@@ -55,9 +55,13 @@ bool GroupHeads::build_heads(const PackedPartition& partition, const ReadCommand
   return false;
 }
 
+bool GroupHeads::can_merge_change(Bytes change) const {
+  return has_only_live_rows(parse_partition(change), valid_until_);
+}
+
 bool GroupHeads::merge_change(Bytes old_heads, Bytes change, ByteBuffer& scratch,
                               ReadResult& heads) {
-  if (!has_only_live_rows(parse_partition(change), valid_until_)) {
+  if (!can_merge_change(change)) {
     state_ = State::absent;
     return false;
   }

@@ -33,6 +33,9 @@ class GroupHeads {
   bool build_heads(const PackedPartition& partition, const ReadCommand& command, ReadResult& heads);
   bool merge_change(Bytes old_heads, Bytes change, ByteBuffer& scratch, ReadResult& heads);
 
+  // Tells whether the merge of valid heads with `change` serves the reads that they do.
+  bool can_merge_change(Bytes change) const;
+
   // Does the work of merge_change() in the contents of `partition`, if `change` is a single row.
   // Returns false, with nothing changed, if that is not possible.
   bool try_splice_row(PackedPartition& partition, Bytes change, ByteBuffer& scratch);

@@ -13,8 +13,7 @@ constexpr size_t kMaxRelocatedBytes = 256_KiB;
 constexpr size_t kMaxEvictionCount = 64;
 constexpr size_t kMaxBlockCount = 2048;
 // Blocks and group heads make hits faster, but take half as much memory again. Up to this size only
-// a frequently read partition has them: one with a saturated count, or with the second constant
-// while much of the cache is free.
+// a frequently read partition has them, and only while much of the cache is free.
 constexpr size_t kMaxUnsplitSize = 32_KiB;
 constexpr uint8_t kMinSplitReadCount = 15;
 // A partition with a large row is evicted after this many small writes without a read.
@@ -22,6 +21,14 @@ constexpr uint8_t kMaxExpensiveMergeCount = 8;
 constexpr size_t kMinCompressedSize = 512;
 // The entry, the key and the start of the contents.
 constexpr size_t kEntryPrefetchSize = 256;
+
+// The heads of a smaller partition save little beside the size of an entry.
+constexpr size_t kMinDemotedSize = 1_KiB;
+// Demoted heads serve reads for this long. In a large cache an entry is read only a few times an
+// hour.
+constexpr WallSeconds kDemotionSeconds = 6 * 3600;
+constexpr uint8_t kHeadsSampleInterval = 16;
+constexpr float kMinSampledReadShare = 0.1;
 
 void limit_block_count(const PackedPartition& partition) {
   while (partition.get_block_count() > kMaxBlockCount) {
@@ -104,7 +111,7 @@ void RowCache::prefetch_read(const ReadCommand& command, PrefetchStage stage) co
 bool RowCache::is_hit_expected(const ReadCommand& command) const {
   const Entry* entry = find_entry_by_hash(hash_key(command.key).hash);
   return entry != nullptr &&
-         (entry->get_blocks() == nullptr ||
+         ((entry->get_blocks() == nullptr && !entry->is_demoted) ||
           (GroupHeads::can_serve_slice(command.slice) && entry->heads.is_valid_for(command)));
 }
 
@@ -112,10 +119,12 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
                               ByteBuffer* uncached_ranges) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return false;
+  if (entry->is_demoted) return read_demoted(*entry, command, result);
+  heads_estimator_.record_read(command);
   policy_.record_read(*entry);
   if (entry->is_compressed()) {
     if (!policy_.is_hot(*entry)) {
-      select_from_partition(command, decompress_contents(*entry), result);
+      select_from_partition(command, get_plain_contents(*entry), result);
       return true;
     }
     decompress_entry(entry);
@@ -149,16 +158,25 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
   return false;
 }
 
+// A miss is counted by its insertion.
+bool RowCache::read_demoted(Entry& entry, const ReadCommand& command, ReadResult& result) {
+  if (!GroupHeads::can_serve_slice(command.slice) || !entry.heads.is_valid_for(command))
+    return false;
+  policy_.record_read(entry);
+  select_from_partition(command, get_plain_contents(entry), result);
+  return true;
+}
+
 bool RowCache::should_split(const Entry& entry) const {
-  const bool has_free_memory = policy_.get_memory_bytes() < policy_.get_capacity_bytes() / 8 * 7;
-  return policy_.get_read_count(entry) >=
-         (has_free_memory ? kMinSplitReadCount : CachePolicy::kMaxReadCount);
+  return policy_.get_memory_bytes() < policy_.get_capacity_bytes() / 8 * 7 &&
+         policy_.get_read_count(entry) >= kMinSplitReadCount;
 }
 
 void RowCache::replace_entry(Entry*& entry, Entry* replacement) {
   if (replacement == nullptr) return;
   replacement->next_in_bucket = entry->next_in_bucket;
   replacement->heads = entry->heads;
+  replacement->is_demoted = entry->is_demoted;
   replacement->is_incompressible = entry->is_incompressible;
   replacement->expensive_merge_count = entry->expensive_merge_count;
   CachePolicy::replace_node(*entry, *replacement);
@@ -174,32 +192,49 @@ void RowCache::store_heads(Entry*& entry, bool are_valid) {
       entry, PackedPartition::replace_contents(*entry, heads_.partition, get_source(entry->hash)));
 }
 
+bool RowCache::can_demote(const Entry& entry) {
+  return !entry.is_demoted && entry.get_blocks() == nullptr &&
+         entry.get_contents().size() + entry.saved_bytes >= kMinDemotedSize;
+}
+
 bool RowCache::admit_absent_partition(uint64_t hash) {
   uint32_t& suffix = absent_hash_suffixes_[scale_hash(hash, absent_hash_suffixes_.size())];
   return std::exchange(suffix, static_cast<uint32_t>(hash)) == static_cast<uint32_t>(hash);
 }
 
-void RowCache::add_entry(Entry*& link, Entry* entry, uint64_t hash) {
+RowCache::Entry*& RowCache::find_insertion_link(const HashedKey& key, uint8_t* read_count) {
+  Entry*& link = find_link(key);
+  if (link == nullptr || !link->is_demoted) return link;
+  if (read_count != nullptr) *read_count = policy_.get_read_count(*link) + 1;
+  remove_entry(*link);
+  return find_link(key);
+}
+
+void RowCache::add_entry(Entry*& link, Entry* entry, uint64_t hash, uint8_t min_read_count) {
   link = entry;
+  if (can_demote(*entry)) {
+    entry->weight = heads_estimator_.get_estimate(entry->get_key().table_id).get_remainder_weight();
+  }
   entry->hash = hash;
   limit_block_count(*entry);
-  policy_.insert_node(*entry, entry->get_memory_bytes());
+  policy_.insert_node(*entry, entry->get_memory_bytes(), min_read_count);
   enforce_capacity();
 }
 
 void RowCache::insert_partition(const HashedKey& key, Bytes partition) {
-  Entry*& link = find_link(key);
+  uint8_t read_count = 0;
+  Entry*& link = find_insertion_link(key, &read_count);
   if (link != nullptr) return;
   if (parse_partition(partition).is_empty() && !admit_absent_partition(key.hash)) return;
   add_entry(link,
             partition.size() <= kMaxUnsplitSize
                 ? PackedPartition::create<Entry>(key.key, partition, nullptr, get_source(key.hash))
                 : PackedPartition::create<Entry>(key.key, partition, get_source(key.hash)),
-            key.hash);
+            key.hash, read_count);
 }
 
 void RowCache::insert_block(const HashedKey& key, Bytes header, BlockView block, ReadPoint point) {
-  Entry*& entry = find_link(key);
+  Entry*& entry = find_insertion_link(key);
   if (entry == nullptr && block.range == PositionRange()) {
     scratch_.assign(header);
     scratch_.append(block.entries);
@@ -220,7 +255,8 @@ void RowCache::insert_block(const HashedKey& key, Bytes header, BlockView block,
 
 bool RowCache::should_load_heads(const HashedKey& key, const ReadCommand& command) {
   const Entry* entry = find_link(key);
-  return (entry != nullptr ? entry->heads : GroupHeads()).should_load(command);
+  return (entry != nullptr && !entry->is_demoted ? entry->heads : GroupHeads())
+      .should_load(command);
 }
 
 void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes contents) {
@@ -231,7 +267,7 @@ void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes
       cached && cached->get_header().tombstone != view.header.tombstone) {
     remove_partition(key);
   }
-  Entry*& entry = find_link(key);
+  Entry*& entry = find_insertion_link(key);
   if (entry == nullptr) {
     BlockList blocks(get_source(key.hash));
     auto* added = PackedPartition::create<Entry>(key.key, contents, &blocks, get_source(key.hash));
@@ -248,6 +284,7 @@ void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes
 void RowCache::apply_change(const HashedKey& key, Bytes change) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return;
+  if (entry->is_demoted) return apply_change_to_demoted(entry, change);
   if (entry->is_merge_expensive(change) && ++entry->expensive_merge_count > kMaxExpensiveMergeCount)
       [[unlikely]] {
     return remove_entry(*entry);
@@ -262,6 +299,19 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
                                                      kMaxUnsplitSize));
   limit_block_count(*entry);
   update_size(*entry);
+  enforce_capacity();
+}
+
+void RowCache::apply_change_to_demoted(Entry*& entry, Bytes change) {
+  if (!entry->heads.can_merge_change(change)) return remove_entry(*entry);
+  if (!entry->is_compressed() || !try_add_pending_change(entry, change)) {
+    if (!entry->heads.merge_change(get_plain_contents(*entry), change, second_scratch_, heads_)) {
+      return remove_entry(*entry);
+    }
+    replace_entry(entry, PackedPartition::create<Entry>(entry->get_key(), heads_.partition, nullptr,
+                                                        get_source(entry->hash)));
+    update_size(*entry);
+  }
   enforce_capacity();
 }
 
@@ -326,22 +376,24 @@ bool RowCache::try_add_pending_change(Entry*& entry, Bytes change) {
   return true;
 }
 
-Bytes RowCache::decompress_contents(const Entry& entry) {
+Bytes RowCache::get_plain_contents(const Entry& entry) {
   entry.prefetch_contents();
+  if (!entry.is_compressed()) return entry.get_contents();
   CompressedPartition(entry.get_contents()).decompress_partition(scratch_, second_scratch_);
   return scratch_;
 }
 
 void RowCache::decompress_entry(Entry*& entry) {
   if (!entry->is_compressed()) return;
-  replace_entry(entry, PackedPartition::create<Entry>(entry->get_key(), decompress_contents(*entry),
+  replace_entry(entry, PackedPartition::create<Entry>(entry->get_key(), get_plain_contents(*entry),
                                                       nullptr, get_source(entry->hash)));
   update_size(*entry);
 }
 
 const PackedPartition* RowCache::find_partition(const HashedKey& key) {
   Entry*& entry = find_link(key);
-  if (entry != nullptr) decompress_entry(entry);
+  if (entry == nullptr || entry->is_demoted) return nullptr;
+  decompress_entry(entry);
   return entry;
 }
 
@@ -356,9 +408,8 @@ Task<> RowCache::remove_span(TokenSpan span) {
 
 Task<> RowCache::remove_dead_partitions(WallSeconds now) {
   co_await remove_entries([&](const Entry& entry) {
-    if (entry.get_blocks() != nullptr) return true;
-    const PartitionView view =
-        parse_partition(entry.is_compressed() ? decompress_contents(entry) : entry.get_contents());
+    if (entry.get_blocks() != nullptr || entry.is_demoted) return true;
+    const PartitionView view = parse_partition(get_plain_contents(entry));
     for (EntryCursor cursor(view.entries); cursor.is_valid(); cursor.advance()) {
       if (cursor.is_row() && cursor.get_row().is_live(now)) return false;
     }
@@ -420,7 +471,43 @@ size_t RowCache::trim_entry(CachePolicy::Node& node) {
 
 void RowCache::evict_partition() {
   has_evicted_ = true;
-  destroy_entry(static_cast<Entry&>(policy_.evict_node(trim_entry)));
+  Entry& victim = static_cast<Entry&>(policy_.evict_node(trim_entry));
+  if (Entry* demoted = try_demote_entry(victim)) {
+    policy_.readmit_node(victim, *demoted, demoted->get_memory_bytes());
+    demoted->next_in_bucket = std::exchange(victim.next_in_bucket, demoted);
+  }
+  destroy_entry(victim);
+}
+
+RowCache::Entry* RowCache::try_demote_entry(const Entry& entry) {
+  if (!can_demote(entry)) return nullptr;
+  const PartitionKey key = entry.get_key();
+  const HeadsEstimator::Estimate estimate = heads_estimator_.get_estimate(key.table_id);
+  const size_t size = entry.get_contents().size() + entry.saved_bytes;
+  const auto is_worth_keeping = [&](size_t heads_size) {
+    return estimate.favors_heads() && heads_size < size * estimate.read_share &&
+           policy_.should_readmit(entry, estimate.read_share, sizeof(Entry) + heads_size);
+  };
+  // Some heads are built only to keep the estimate current.
+  const bool is_sample = ++eviction_count_ % kHeadsSampleInterval == 0;
+  if (estimate.read_share < kMinSampledReadShare ||
+      !(is_sample || is_worth_keeping(size * estimate.size_share))) {
+    return nullptr;
+  }
+  GroupHeads heads;
+  select_from_partition(
+      heads.start_build(
+          {.slice = {.group_component_count = estimate.group_component_count},
+           .now = estimate.now + std::min(kDemotionSeconds, UINT32_MAX - estimate.now)}),
+      get_plain_contents(entry), heads_);
+  if (is_sample) heads_estimator_.record_sizes(key.table_id, heads_.partition.size(), size);
+  if (!heads.accept_heads(heads_) || !is_worth_keeping(heads_.partition.size())) return nullptr;
+  auto* demoted =
+      PackedPartition::create<Entry>(key, heads_.partition, nullptr, get_source(entry.hash));
+  demoted->heads = heads;
+  demoted->is_demoted = true;
+  demoted->weight = estimate.read_share;
+  return demoted;
 }
 
 void RowCache::remove_entry(Entry& entry) {

@@ -9,7 +9,7 @@
 #include "model/mutation.h"
 #include "runtime/task.h"
 #include "storage/memory/cache_policy.h"
-#include "storage/memory/group_heads.h"
+#include "storage/memory/heads_estimator.h"
 #include "storage/sstable/token_span.h"
 
 namespace widecore::storage {
@@ -23,7 +23,8 @@ struct HashedKey {
 // Merged partitions, whole or in part, evicted by a CachePolicy. The caller inserts only current
 // data and applies every write, so a cached header or block always equals the merge of all
 // memtables and SSTables. An absent partition is cached, as an empty one, only if it is read
-// repeatedly. Ownership: one core. A returned pointer is valid until the next call that adds or
+// repeatedly. If grouped reads dominate a table, an evicted partition may be *demoted*: its group
+// heads stay. Ownership: one core. A returned pointer is valid until the next call that adds or
 // changes data, or until the caller suspends.
 class RowCache {
  public:
@@ -114,6 +115,9 @@ class RowCache {
     Entry* next_in_bucket = nullptr;
     // If valid, they are the contents of a large partition.
     GroupHeads heads;
+    // The contents are only `heads`, possibly with later rows, and there are no blocks. Other reads
+    // miss, and their insertion replaces the entry.
+    bool is_demoted = false;
     bool is_incompressible = false;
     uint8_t expensive_merge_count = 0;  // Since the last read.
 
@@ -142,13 +146,20 @@ class RowCache {
   void store_compressed(Entry*& entry, uint32_t saved_bytes);
   // Returns false, with nothing changed, if the compressed `entry` should be decompressed instead.
   bool try_add_pending_change(Entry*& entry, Bytes change);
-  // The result is in scratch_.
-  Bytes decompress_contents(const Entry& entry);
+  // The result is in scratch_ if `entry` is compressed.
+  Bytes get_plain_contents(const Entry& entry);
   void decompress_entry(Entry*& entry);
   // Makes heads_ the contents of `entry` if `are_valid`, and otherwise just its header.
   void store_heads(Entry*& entry, bool are_valid);
+  bool read_demoted(Entry& entry, const ReadCommand& command, ReadResult& result);
+  void apply_change_to_demoted(Entry*& entry, Bytes change);
+  static bool can_demote(const Entry& entry);
+  // Returns an entry with the heads of the evicted `entry`, or null if they are not worth keeping.
+  Entry* try_demote_entry(const Entry& entry);
+  // Like find_link(), after the removal of a demoted entry, whose count goes to `*read_count`.
+  Entry*& find_insertion_link(const HashedKey& key, uint8_t* read_count = nullptr);
   bool admit_absent_partition(uint64_t hash);
-  void add_entry(Entry*& link, Entry* entry, uint64_t hash);
+  void add_entry(Entry*& link, Entry* entry, uint64_t hash, uint8_t min_read_count = 0);
   void update_size(Entry& entry) { policy_.resize_node(entry, entry.get_memory_bytes()); }
   static size_t trim_entry(CachePolicy::Node& node);
   // `entry` must not be known to the policy.
@@ -163,9 +174,11 @@ class RowCache {
   SlabAllocator allocator_;
   std::vector<Entry*> buckets_;
   CachePolicy policy_;
+  HeadsEstimator heads_estimator_;
   // The hashes of the absent partitions that were read last.
   std::array<uint32_t, 2048> absent_hash_suffixes_{};
   bool has_evicted_ = false;
+  uint8_t eviction_count_ = 0;  // It wraps.
   ByteBuffer scratch_;
   ByteBuffer second_scratch_;
   ReadResult heads_;
