@@ -21,6 +21,10 @@ constexpr size_t kMinVectorCrcSize = 256;
   for (const char byte : bytes) crc = __builtin_ia32_crc32qi(crc, byte);
   return ~crc;
 }
+
+// ISA-L 2.30 returns with the upper halves of the vector registers in use. The next SSE instruction
+// then stalls for about 200 ns. See journal/design/storage-cpu.md.
+[[gnu::target("avx")]] void clear_upper_vector_halves() { __builtin_ia32_vzeroupper(); }
 #endif
 
 }  // namespace
@@ -32,7 +36,11 @@ uint32_t compute_crc32c(Bytes bytes, uint32_t previous) {
   }
 #endif
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous);
+  const uint32_t crc = ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~previous);
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx")) clear_upper_vector_halves();
+#endif
+  return crc;
 }
 
 uint64_t compute_hash(Bytes bytes, uint64_t seed) {
