@@ -9,12 +9,12 @@ bool is_inside_span(const RunFile& file, TokenSpan span) {
   return span.first <= file.span.first && file.span.last <= span.last;
 }
 
-void append_file_parts(const RunFile& file, const SpanList& spans, std::vector<RunFile>& parts) {
+void add_file_parts(const RunFile& file, const SpanList& spans, Run& run) {
   for (auto span = std::ranges::lower_bound(spans, file.span.first, {}, &TokenSpan::last);
        span != spans.end() && span->first <= file.span.last; ++span) {
     RunFile part =
         is_inside_span(file, *span) ? file : RunFile(file.sstable, file.span.intersect_with(*span));
-    if (part.size_bytes != 0) parts.push_back(std::move(part));
+    if (part.size_bytes != 0) run.add_file(std::move(part));
   }
 }
 
@@ -50,9 +50,9 @@ const TokenSpan* find_span_from(const SpanList& spans, Token token) {
 }
 
 std::vector<RunFile> split_file(const RunFile& file, const SpanList& spans) {
-  std::vector<RunFile> parts;
-  append_file_parts(file, spans, parts);
-  return parts;
+  Run parts;
+  add_file_parts(file, spans, parts);
+  return std::move(parts.files);
 }
 
 uint64_t measure_span(std::span<const std::shared_ptr<const Run>> runs, TokenSpan span) {
@@ -74,8 +74,7 @@ RunList restrict_runs(const RunList& runs, const SpanList& spans) {
   RunList parts;
   for (const auto& run : runs) {
     Run part{.id = run->id};
-    for (const RunFile& file : run->files) append_file_parts(file, spans, part.files);
-    for (const RunFile& file : part.files) part.size_bytes += file.size_bytes;
+    for (const RunFile& file : run->files) add_file_parts(file, spans, part);
     if (parts.empty() || !part.files.empty()) {
       parts.push_back(std::make_shared<const Run>(std::move(part)));
     }

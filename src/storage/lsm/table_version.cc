@@ -8,7 +8,19 @@
 namespace widecore::storage {
 namespace {
 
-Token get_last_token(const RunFile& file) { return file.span.last; }
+// Returns the index of the first file that ends at or after `token`. It has no data-dependent
+// branch, so that the searches of several runs overlap their cache misses.
+size_t find_file_index(const Run& run, Token token) {
+  const std::vector<Token>& tokens = run.last_tokens;
+  WIDECORE_ASSERT(tokens.size() == run.files.size(), "run {} has {} files and {} last tokens",
+                  run.id, run.files.size(), tokens.size());
+  if (tokens.empty()) return 0;
+  size_t index = 0;
+  for (size_t count = tokens.size(); count > 1; count -= count / 2) {
+    index += __builtin_unpredictable(tokens[index + count / 2 - 1] < token) ? count / 2 : 0;
+  }
+  return index + (tokens[index] < token ? 1 : 0);
+}
 
 }  // namespace
 
@@ -19,7 +31,7 @@ RunFile::RunFile(std::shared_ptr<SSTable> file, TokenSpan used_span)
       size_bytes(sstable->get_index().get_size(blocks)) {}
 
 std::span<const RunFile> Run::get_files_from(Token token) const {
-  return {std::ranges::lower_bound(files, token, {}, get_last_token), files.end()};
+  return std::span(files).subspan(find_file_index(*this, token));
 }
 
 const RunFile* Run::find_file(Token token) const {
@@ -46,15 +58,18 @@ Run Run::copy_span(TokenSpan span) const {
 }
 
 void Run::add_file(RunFile file) {
-  const auto next = std::ranges::lower_bound(files, file.span.first, {}, get_last_token);
+  const size_t index = find_file_index(*this, file.span.first);
+  const auto next = files.begin() + index;
   WIDECORE_ASSERT(next == files.end() || next->span.first > file.span.last,
                   "tokens {} to {} overlap a file of run {}", file.span.first, file.span.last, id);
   size_bytes += file.size_bytes;
+  last_tokens.insert(last_tokens.begin() + index, file.span.last);
   files.insert(next, std::move(file));
 }
 
 void Run::remove_span(TokenSpan span) {
-  const auto first = std::ranges::lower_bound(files, span.first, {}, get_last_token);
+  const size_t index = find_file_index(*this, span.first);
+  const auto first = files.begin() + index;
   auto end = first;
   std::vector<RunFile> remainders;
   for (; end != files.end() && end->span.first <= span.last; ++end) {
@@ -62,6 +77,7 @@ void Run::remove_span(TokenSpan span) {
     end->span.subtract_span(span,
                             [&](TokenSpan part) { remainders.emplace_back(end->sstable, part); });
   }
+  last_tokens.erase(last_tokens.begin() + index, last_tokens.begin() + (end - files.begin()));
   files.erase(first, end);
   for (RunFile& remainder : remainders) {
     if (remainder.size_bytes != 0) add_file(std::move(remainder));
@@ -76,12 +92,19 @@ uint64_t TableVersion::get_size() const {
 
 // Each loop starts the memory loads of all runs before the next one needs any of them.
 absl::InlinedVector<const SSTable*, 32> TableVersion::find_sstables(Token token) const {
-  absl::InlinedVector<const SSTable*, 32> sstables;
+  for (const auto& run : runs) __builtin_prefetch(run->last_tokens.data());
+  absl::InlinedVector<const RunFile*, 32> files;
   for (const auto& run : runs) {
-    if (const RunFile* file = run->find_file(token)) {
-      prefetch_bytes(&file->sstable->get_index(), offsetof(SSTableIndex, large_partitions));
-      sstables.push_back(file->sstable.get());
-    }
+    const std::span<const RunFile> later_files = run->get_files_from(token);
+    if (later_files.empty()) continue;
+    __builtin_prefetch(later_files.data());
+    files.push_back(later_files.data());
+  }
+  absl::InlinedVector<const SSTable*, 32> sstables;
+  for (const RunFile* file : files) {
+    if (file->span.first > token) continue;
+    prefetch_bytes(&file->sstable->get_index(), offsetof(SSTableIndex, large_partitions));
+    sstables.push_back(file->sstable.get());
   }
   for (const SSTable* sstable : sstables) sstable->get_index().prefetch_filter_and_slot(token);
   const auto excluded = std::ranges::remove_if(sstables, [&](const SSTable* sstable) {

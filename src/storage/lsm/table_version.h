@@ -31,7 +31,9 @@ struct RunFile {
 // A sorted run: files with ascending, disjoint spans.
 struct Run {
   RunId id = 0;
-  std::vector<RunFile> files;
+  std::vector<RunFile> files;  // Only add_file() and remove_span() change it.
+  // The end of each file's span, so that a search reads few cache lines.
+  std::vector<Token> last_tokens;
   uint64_t size_bytes = 0;
 
   // Returns the files that end at or after `token`.
