@@ -58,7 +58,7 @@ struct ReadBatcher::CheckBatch {
 
 struct ReadBatcher::PendingMiss {
   BatchedRead* read;  // Null once it has been left to SingleReader.
-  const Replica& local_replica;
+  Replica& local_replica;
   MonotonicTime start_time;
   bool is_loaded = false;
   // Absent unless the check has succeeded. The batch refers to `read` until `is_checked` is set.
@@ -302,10 +302,7 @@ void ReadBatcher::handle_slow_miss(PendingMiss& miss) {
   const MonotonicTime deadline = miss.read->options.deadline;
   const Duration elapsed = now - miss.start_time;
   if (now < deadline) {
-    const RoundProgress progress{RequestKind::check, miss.start_time, deadline,
-                                 selector_.is_silent(miss.local_replica, now)};
-    if (!selector_.should_abandon_data_replica(miss.local_replica, elapsed, now) ||
-        !selector_.try_spend_hedge(progress)) {
+    if (!selector_.should_abandon_data_replica(miss.local_replica, elapsed, now)) {
       return miss.slow_read_timer.arm_at(std::min(deadline, now + elapsed));
     }
     metrics_.hedges.increment();
