@@ -92,6 +92,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Rates of 0.1.0](measurements/rates-of-0.1.0.md)
 - [Rates of `2cb554c`](measurements/rates-of-2cb554c.md)
 - [Review of the tests that changed after `eded327`](measurements/review-of-changed-tests.md)
+- [Production events on 40 nodes](measurements/production-events.md)
 - [Two runs of all scenarios](measurements/scenario-runs.md)
 - [Whole-cluster simulation](measurements/simulation.md)
 - [Soak](measurements/soak.md)

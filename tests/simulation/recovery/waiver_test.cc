@@ -1,6 +1,8 @@
 // Restarts without a position file beside a replica that is suspended, or was when the node
 // stopped.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/fixtures/safety_fixture.h"
 
 namespace widecore::replication {
@@ -236,6 +238,34 @@ TEST_F(WaiverTest, RepairOutlastsASuspensionAndAResumption) {
   ASSERT_FALSE(outcome);
   ASSERT_TRUE(simulation_.run_until([&] { return outcome.has_value(); }, 2min));
   EXPECT_OK(*outcome);
+}
+
+using NewPartnerWaiverTest = SafetyFixture;
+
+// The joined node's waiver includes a peer only after their first comparison of all data.
+TEST_F(NewPartnerWaiverTest, KnownIssueEmptyDiskWaitsUntilAJoinHasBeenRepaired) {
+  locations_ = {{"dc", "a"}, {"dc", "b"}, {"dc", "c"}, {"dc", "a"}, {"dc", "b"}, {"dc", "c"}};
+  replication_ = {ReplicationStrategy::network_topology, 0, {{"dc", 3}}};
+  configuration_.replica_groupings = 0;
+  start_cluster(std::vector<uint32_t>(6, 1));
+  write_all_keys(1);
+  machines_[5]->cut_power();
+  simulation_.run_for(90s);
+  disable_mark_repair(4);
+  locations_.push_back({"dc", "a"});
+  const size_t joined = add_node();
+  // The peers mark the joining node for the comparison before it asks for their deliveries.
+  simulation_.partition_machines(*machines_[joined], *machines_[4]);
+  simulation_.run_for(10s);
+  disable_mark_repair(joined);
+  simulation_.heal_network();
+  ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(joined); }, 1min));
+  simulation_.run_for(30s);
+  machines_[4]->cut_power();
+  machines_[4]->get_disk().wipe_contents();
+  start_node(4);
+  const bool is_rebuilt = simulation_.run_until([&] { return has_recovered(4); }, 1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
 }
 
 }  // namespace
