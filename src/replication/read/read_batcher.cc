@@ -265,8 +265,9 @@ DetachedTask ReadBatcher::run_miss(CheckedRead checked, const ReadPlan& plan, Ch
   if (miss.read == nullptr) co_return;
   miss.is_loaded = true;
   miss.slow_read_timer.cancel();
-  if (const Duration duration = get_cached_time() - miss.start_time;
-      duration >= RequestTrace::kMinWait && read.options.trace != nullptr &&
+  const Duration duration = get_cached_time() - miss.start_time;
+  if (result) selector_.record_data_replica_answer(miss.local_replica, duration, get_cached_time());
+  if (duration >= RequestTrace::kMinWait && read.options.trace != nullptr &&
       miss.is_checked.is_set()) [[unlikely]] {
     read.options.trace->record_wait(duration, nullptr);
   }
