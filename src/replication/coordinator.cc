@@ -4,6 +4,8 @@
 #include "model/features.h"
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/forwarding_handler.h"
+#include "replication/multi_read/multi_read_coordinator.h"
+#include "replication/multi_read/multi_read_handler.h"
 #include "replication/read/range_scan.h"
 #include "replication/read/read_relay.h"
 #include "replication/replica/read_handler.h"
@@ -60,6 +62,7 @@ struct Coordinator::Components {
     co_return co_await start_request();
   }
 
+  Coordinator& coordinator;
   const ReplicationOptions options;
   rpc::RpcService& rpc;
   cluster::ClusterService& cluster;
@@ -106,6 +109,12 @@ struct Coordinator::Components {
   ReadRelay relay{directory, deliveries, local_replica, miss_queue, forwarder, reads};
   ScanCoordinator scans{local_replica, planner, read_rounds, relay};
 
+  LocalMultiReader local_multi_reader{directory,
+                                      std::bind_front(&Coordinator::start_read, &coordinator)};
+  MultiReadCoordinator multi_reads{options, cluster, directory, gate, selector, local_multi_reader,
+                                   metrics};
+  MultiReadHandler multi_read_handler{rpc, directory, gate, local_replica, local_multi_reader};
+
   const CatchUpDependencies catch_up_dependencies{options, rpc,       cluster,    store,
                                                   metrics, directory, deliveries, local_replica};
   CatchUpService catch_up{catch_up_dependencies};
@@ -115,20 +124,23 @@ struct Coordinator::Components {
 
 Coordinator::Coordinator(rpc::RpcService& rpc, cluster::ClusterService& cluster,
                          storage::Store& store, ReplicationOptions options)
-    : components_(new Components{options, rpc, cluster, store}) {}
+    : components_(new Components{*this, options, rpc, cluster, store}) {}
 
 Coordinator::~Coordinator() = default;
 
 void Coordinator::connect_cores(std::vector<Coordinator*> coordinators_by_core) {
   std::vector<LocalReplica*> replicas_by_core;
   std::vector<ReadRelay*> relays_by_core;
+  std::vector<LocalMultiReader*> multi_readers_by_core;
   for (Coordinator* coordinator : coordinators_by_core) {
     components_->components_by_core.push_back(coordinator->components_.get());
     replicas_by_core.push_back(&coordinator->components_->local_replica);
     relays_by_core.push_back(&coordinator->components_->relay);
+    multi_readers_by_core.push_back(&coordinator->components_->local_multi_reader);
   }
   components_->local_replica.connect_cores(std::move(replicas_by_core));
   components_->relay.connect_cores(std::move(relays_by_core));
+  components_->local_multi_reader.connect_cores(std::move(multi_readers_by_core));
 }
 
 Task<Result<>> Coordinator::validate_write(const ReplicaMap& replica_map, Mutation mutation,
@@ -183,6 +195,10 @@ std::optional<Task<Result<ReadResult>>> Coordinator::start_read(BatchedRead& rea
   }
   return components_->coalescer.admit_read(components_->relay, *read.replica_map, read.command,
                                            read.options);
+}
+
+Task<> Coordinator::read_partitions(MultiRead& read) {
+  return components_->multi_reads.read_partitions(read);
 }
 
 bool Coordinator::supports_read_views() const {

@@ -27,6 +27,7 @@ class Store;
 namespace widecore::replication {
 
 class CatchUpService;
+struct MultiRead;
 
 // Executes reads and writes at a consistency level, and serves this core's replica to the
 // coordinators of other nodes. One instance per core; any core accepts any key, and passes the
@@ -69,6 +70,10 @@ class Coordinator {
   // The same for a caller in a foreground class. Returns the read as a task, or else nothing, and
   // then ends it later through the functions of `read`.
   std::optional<Task<Result<ReadResult>>> start_read(BatchedRead& read);
+
+  // Sets the result of each key of `read` to one that read() could return, with few messages. The
+  // caller must be in a foreground class.
+  Task<> read_partitions(MultiRead& read);
 
   // Whether all nodes understand RequestOptions::view.
   bool supports_read_views() const;

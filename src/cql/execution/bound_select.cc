@@ -62,6 +62,10 @@ Result<> BoundSelect::bind_deadline() {
   const MonotonicTime now = get_cached_time();
   deadline = now + timeout;
   page_deadline = now + timeout / 2;
+  // A filter or an aggregate may examine any number of rows, and needs short pages to make
+  // progress.
+  has_strict_deadline =
+      plan.timeout && keys.size() > 1 && filter.is_empty() && plan.aggregates.empty();
   return {};
 }
 

@@ -42,6 +42,8 @@ class BoundSelect {
   ConsistencyLevel consistency = ConsistencyLevel::one;
   MonotonicTime deadline;
   MonotonicTime page_deadline;  // After it, a page may end short of its size.
+  // If set, a page never ends for lack of time, so the client's timeout bounds the whole lookup.
+  bool has_strict_deadline = false;
   PageOptions page_options;
   BytesList keys;
   LegacyKeys legacy_keys;

@@ -3,74 +3,130 @@
 #include <algorithm>
 
 #include "cql/execution/execution_services.h"
+#include "replication/coordinator.h"
 
 namespace widecore::cql {
 namespace {
+
+using replication::KeyRead;
+using replication::MultiRead;
 
 // The partitions of an IN relation are read concurrently, and share this limit of result bytes.
 constexpr size_t kMaxConcurrentReadBytes = ConcurrentReadLimiter::kMaxRequestBytes;
 
 }  // namespace
 
-Task<std::vector<Result<ReadResult>>> MultiPartitionSelect::read_concurrently(
-    std::span<const ReadCommand> commands, ConcurrentReadLimiter::Reservation& reservation) {
-  std::vector<replication::RequestTrace> traces(commands.size());
-  size_t retained_count = commands.size();
-  const auto read_one_partition = [&](size_t index) -> Task<Result<ReadResult>> {
-    CO_ASSIGN_OR_RETURN(ReadResult result,
-                        co_await reader_.read_partition(commands[index], traces[index]));
-    const size_t size = result.partition.size();
-    select_.services.concurrent_reads.record_result(select_.plan.table->table_id, size);
-    if (index != 0 && index < retained_count &&
-        !select_.services.concurrent_reads.try_retain_result(reservation, size)) {
-      retained_count = index;
-    }
-    co_return index < retained_count ? std::move(result) : ReadResult();
+size_t MultiPartitionSelect::get_full_size_read_count() const {
+  const Slice slice = reader_.get_page().get_slice(select_.ranges);
+  return std::max<size_t>(kMaxConcurrentReadBytes / get_isolation_byte_limit(slice), 1);
+}
+
+// System tables have no replicas, and a key with a legacy form needs two reads.
+Task<> MultiPartitionSelect::read_each_key(MultiRead& read) {
+  const auto read_key = [&](size_t index) -> Task<> {
+    const ReadCommand command = read.make_command(index);
+    read.store_result(index, co_await reader_.read_partition(command, read.keys[index].trace));
   };
-  std::vector<Task<Result<ReadResult>>> reads;
-  reads.reserve(commands.size());
-  for (size_t index = 0; index < commands.size(); ++index)
-    reads.push_back(read_one_partition(index));
-  std::vector<Result<ReadResult>> results = co_await when_all(std::move(reads));
+  WaitGroup pending;
+  for (size_t index = 0; index < read.keys.size(); ++index) pending.spawn(read_key(index));
+  co_await pending.wait();
+}
+
+void MultiPartitionSelect::record_results(Wave& wave) {
+  ConcurrentReadLimiter& limiter = select_.services.concurrent_reads;
+  const TableId table_id = select_.plan.table->table_id;
+  std::vector<replication::RequestTrace> traces;
+  traces.reserve(wave.read.keys.size());
+  for (KeyRead& key_read : wave.read.keys) {
+    key_read.trace.table_id = table_id;
+    key_read.trace.token = key_read.token;
+    traces.push_back(key_read.trace);
+    Result<ReadResult>& result = *key_read.result;
+    if (!result) continue;
+    const size_t size = result->partition.size();
+    limiter.record_result(table_id, std::max(size, key_read.discarded_bytes));
+    if (&key_read != wave.read.keys.data() && !limiter.try_retain_result(wave.reservation, size)) {
+      key_read.discarded_bytes = size;
+      *result = {};
+    }
+  }
   response_.trace.add_concurrent_parts(traces);
-  results.resize(retained_count);
-  co_return results;
+}
+
+Task<MultiPartitionSelect::Wave> MultiPartitionSelect::read_wave(std::span<const Bytes> keys,
+                                                                 size_t max_read_count) {
+  const PageBuilder& page = reader_.get_page();
+  const TableId table_id = select_.plan.table->table_id;
+  const size_t full_size_count = get_full_size_read_count();
+  const size_t demand = std::max<size_t>(page.get_row_demand(), full_size_count);
+  Wave wave{select_.services.concurrent_reads.reserve_reads(
+      table_id, std::min({keys.size(), demand, max_read_count}))};
+  const size_t read_count = wave.reservation.read_count;
+  MultiRead& read = wave.read;
+  read = {.replica_map = select_.replica_map,
+          .command = select_.make_command({}, page.get_slice(select_.ranges)),
+          .options = select_.get_request_options(),
+          .expected_result_bytes = wave.reservation.bytes_per_read};
+  if (read_count > full_size_count) read.command.byte_limit = kMaxConcurrentReadBytes / read_count;
+  read.keys.reserve(read_count);
+  for (const Bytes key : keys.first(read_count)) read.keys.push_back({key, compute_token(key)});
+  co_await (select_.is_system_table() || !select_.legacy_keys.empty()
+                ? read_each_key(read)
+                : select_.services.coordinator.read_partitions(read));
+  record_results(wave);
+  co_return wave;
+}
+
+bool MultiPartitionSelect::needs_second_read(const MultiRead& read, size_t index) const {
+  const KeyRead& key_read = read.keys[index];
+  if (key_read.discarded_bytes != 0) return true;
+  // A partition within the default limit comes from one read, and needs no view.
+  const Slice& slice = read.command.slice;
+  return *key_read.result && is_cut_short(slice, **key_read.result) &&
+         read.command.byte_limit < get_isolation_byte_limit(slice);
+}
+
+Task<Result<size_t>> MultiPartitionSelect::consume_wave(Wave& wave) {
+  const PageBuilder& page = reader_.get_page();
+  std::vector<KeyRead>& key_reads = wave.read.keys;
+  // The second reads of the next keys that need one. Those before `second_index` are consumed.
+  Wave second_wave;
+  size_t second_index = 0;
+  size_t index = 0;
+  for (; index < key_reads.size() && !page.is_page_complete(); ++index) {
+    KeyRead* key_read = &key_reads[index];
+    if (needs_second_read(wave.read, index)) [[unlikely]] {
+      if (second_index == second_wave.read.keys.size() ||
+          second_wave.read.keys[second_index].discarded_bytes != 0) {
+        reader_.end_page_if_slow();
+        if (page.is_page_complete()) break;
+        std::vector<Bytes> keys;
+        for (size_t next = index; next < key_reads.size(); ++next) {
+          if (needs_second_read(wave.read, next)) keys.push_back(key_reads[next].key);
+        }
+        second_wave = {};
+        second_wave = co_await read_wave(keys, get_full_size_read_count());
+        second_index = 0;
+      }
+      key_read = &second_wave.read.keys[second_index++];
+    }
+    CO_ASSIGN_OR_RETURN(const ReadResult result, std::move(*key_read->result));
+    CO_RETURN_IF_ERROR(co_await reader_.consume_partition(key_read->key, result));
+  }
+  co_return index;
 }
 
 Task<Result<>> MultiPartitionSelect::read_partitions() {
   CO_RETURN_IF_ERROR(co_await reader_.resume_previous_page());
-  const PageBuilder& page = reader_.get_page();
   std::span<const Bytes> keys = select_.keys;
   if (select_.paging_state)
     keys = {std::ranges::find(keys, select_.paging_state->partition_key) + 1, keys.end()};
-  const uint32_t isolation_limit = get_isolation_byte_limit(page.get_slice(select_.ranges));
-  const size_t min_read_count = std::max<size_t>(kMaxConcurrentReadBytes / isolation_limit, 1);
-  size_t max_read_count = ConcurrentReadLimiter::kMaxReadCount;
-  while (!keys.empty() && !page.is_page_complete()) {
-    const size_t demand = std::clamp<size_t>(page.get_row_demand(), min_read_count, max_read_count);
-    ConcurrentReadLimiter::Reservation reservation =
-        select_.services.concurrent_reads.reserve_reads(select_.plan.table->table_id,
-                                                        std::min(keys.size(), demand));
-    const size_t read_count = reservation.read_count;
-    const uint32_t byte_limit =
-        read_count <= min_read_count ? isolation_limit : kMaxConcurrentReadBytes / read_count;
-    std::vector<ReadCommand> commands;
-    for (const Bytes key : keys.first(read_count)) {
-      commands.emplace_back(select_.make_command(key, page.get_slice(select_.ranges))).byte_limit =
-          byte_limit;
-    }
-    std::vector<Result<ReadResult>> results = co_await read_concurrently(commands, reservation);
-    for (Result<ReadResult>& result : results) {
-      if (page.is_page_complete()) break;
-      if (!result) co_return std::unexpected(std::move(result.error()));
-      // A partition within the default limit comes from one read, and needs no view.
-      if (byte_limit < isolation_limit && is_cut_short(commands[0].slice, *result)) {
-        max_read_count = min_read_count;
-        break;
-      }
-      CO_RETURN_IF_ERROR(co_await reader_.consume_partition(keys[0], *result));
-      keys = keys.subspan(1);
-    }
+  while (!keys.empty() && !reader_.get_page().is_page_complete()) {
+    Wave wave = co_await read_wave(keys, ConcurrentReadLimiter::kMaxReadCount);
+    CO_ASSIGN_OR_RETURN(const size_t consumed_count, co_await consume_wave(wave));
+    keys = keys.subspan(consumed_count);
+    // Only here, so that the next page does not read the rest of a wave again.
+    reader_.end_page_if_slow();
   }
   reader_.set_has_more_partitions(!keys.empty());
   co_return Result<>();

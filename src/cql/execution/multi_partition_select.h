@@ -2,6 +2,7 @@
 
 #include "cql/execution/concurrent_read_limiter.h"
 #include "cql/execution/page_reader.h"
+#include "replication/key_read.h"
 
 namespace widecore::cql {
 
@@ -15,9 +16,23 @@ class MultiPartitionSelect {
   Task<Result<>> read_partitions();
 
  private:
-  // Returns the results of the first commands: at least one, and as many as `reservation` retains.
-  Task<std::vector<Result<ReadResult>>> read_concurrently(
-      std::span<const ReadCommand> commands, ConcurrentReadLimiter::Reservation& reservation);
+  // Partitions that are read concurrently, and the memory of their results.
+  struct Wave {
+    ConcurrentReadLimiter::Reservation reservation;
+    replication::MultiRead read;
+  };
+
+  // Reads the first of `keys`: at least one, and as many as the page and the memory allow. The
+  // first key's result is never discarded.
+  Task<Wave> read_wave(std::span<const Bytes> keys, size_t max_read_count);
+  Task<> read_each_key(replication::MultiRead& read);
+  void record_results(Wave& wave);
+  // Whether the result of key `index` was discarded or cut to share the memory of `read`.
+  bool needs_second_read(const replication::MultiRead& read, size_t index) const;
+  // Adds the partitions of `wave` to the page until that is complete, and returns their number.
+  Task<Result<size_t>> consume_wave(Wave& wave);
+  // How many reads can each have the byte limit of a single read.
+  size_t get_full_size_read_count() const;
 
   BoundSelect& select_;
   PageReader& reader_;

@@ -128,7 +128,8 @@ Task<Result<ScanResult>> PageReader::scan_partitions(const ScanCommand& scan_com
 }
 
 void PageReader::end_page_if_slow() {
-  if (get_cached_time() >= select_.page_deadline) page_->end_page_early();
+  if (get_cached_time() >= select_.page_deadline && !select_.has_strict_deadline)
+    page_->end_page_early();
 }
 
 // An admission permit rests on an estimate. Unpaged results that grow side by side could exceed any
@@ -220,8 +221,8 @@ bool PageReader::needs_view(const ReadCommand& read_command, const ReadResult& r
 bool PageReader::should_end_page_with(const ReadResult& result) const {
   const Duration quarter_timeout = (options_.deadline - select_.page_deadline) / 2;
   return get_cached_time() >= select_.page_deadline - quarter_timeout &&
-         select_.page_options.page_size != kNoRowLimit && select_.filter.is_empty() &&
-         select_.plan.aggregates.empty() &&
+         !select_.has_strict_deadline && select_.page_options.page_size != kNoRowLimit &&
+         select_.filter.is_empty() && select_.plan.aggregates.empty() &&
          count_rows(select_.plan.layout, command_.slice, result, command_.now).live_count != 0;
 }
 
@@ -288,7 +289,6 @@ Task<Result<>> PageReader::consume_partition(Bytes key, const ReadResult& result
   CO_RETURN_IF_ERROR(co_await consume_result(result));
   if (page_->needs_partition_rows())
     CO_RETURN_IF_ERROR(co_await continue_partition(kContinuationByteLimit));
-  end_page_if_slow();
   if (!try_reserve_result_memory()) [[unlikely]]
     CO_RETURN_IF_ERROR(co_await wait_for_memory());
   co_await yield_if_needed();

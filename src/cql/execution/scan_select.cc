@@ -95,6 +95,7 @@ Task<Result<>> ScanSelect::scan_token_range() {
                               co_await reader_.read_partition(command, response_.trace));
         }
         CO_RETURN_IF_ERROR(co_await reader_.consume_partition(scanned_key_, partition.result));
+        reader_.end_page_if_slow();
       }
       scan_command.first_token = partition.token;
       scan_command.after_key = partition.key;

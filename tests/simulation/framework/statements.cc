@@ -46,9 +46,7 @@ std::pair<int, int> append_interval(Statement& statement, Random& random, std::s
 
 enum class RangeShape : uint8_t { partition, groups, group, items, row };
 
-RowRange append_where_clause(Statement& statement, Random& random, int partition,
-                             RangeShape shape) {
-  append_integer(statement, " WHERE partition_key = ", partition);
+RowRange append_clustering_restrictions(Statement& statement, Random& random, RangeShape shape) {
   RowRange range{.is_restricted = shape != RangeShape::partition};
   if (shape == RangeShape::groups) {
     std::tie(range.first.group, range.last.group) =
@@ -65,6 +63,23 @@ RowRange append_where_clause(Statement& statement, Random& random, int partition
     append_integer(statement, " AND item_key = ", range.first.item);
   }
   return range;
+}
+
+RowRange append_where_clause(Statement& statement, Random& random, int partition,
+                             RangeShape shape) {
+  append_integer(statement, " WHERE partition_key = ", partition);
+  return append_clustering_restrictions(statement, random, shape);
+}
+
+// Lists `key` and other partitions, with repetitions. A fixed length keeps the statements few.
+void append_partition_list(ReadStatement& read, Random& random, const Settings& settings, int key) {
+  read.listed_partitions = {key};
+  append_integer(read.statement, " WHERE partition_key IN (", key);
+  for (int count = draw_element(random, {2, 9}); count > 0; --count) {
+    read.listed_partitions.push_back(random.draw_below(settings.partition_count + 2));
+    append_integer(read.statement, ", ", read.listed_partitions.back());
+  }
+  append_text(read.statement, ")");
 }
 
 class WriteBuilder {
@@ -247,8 +262,12 @@ WriteStatement draw_wide_batch(Random& random, const Settings& settings, int par
 ReadStatement draw_read_statement(Random& random, const Settings& settings, int key) {
   ReadStatement read = start_read_statement(settings);
   Selection& selection = read.selection;
-  if (!random.draw_bool(0.06)) {
-    using enum RangeShape;
+  using enum RangeShape;
+  if (const double choice = random.draw_fraction(); choice >= 0.9) {
+    append_partition_list(read, random, settings, key);
+    selection.range = append_clustering_restrictions(
+        read.statement, random, draw_element(random, {partition, partition, groups, row}));
+  } else if (choice >= 0.06) {
     read.partition = key;
     selection.range = append_where_clause(
         read.statement, random, key,

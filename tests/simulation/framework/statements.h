@@ -27,7 +27,8 @@ struct WriteStatement {
 // It selects partition, group_key, item_key, static_value, value0, value1.
 struct ReadStatement {
   Statement statement;
-  std::optional<int> partition;  // Nothing for a scan of the table.
+  std::optional<int> partition;          // Nothing for a scan of the table, and for an IN relation.
+  std::vector<int> listed_partitions{};  // Those of an IN relation. Some may not exist.
   Selection selection;
   int page_size = 100;
 };

@@ -210,6 +210,8 @@ Result<> Workload::check_rows(const ReadStatement& statement, Read read,
   size_t matched_count = 0;
   for (read.partition = 0; read.partition < settings_.partition_count; ++read.partition) {
     if (statement.partition && statement.partition != read.partition) continue;
+    const std::vector<int>& listed = statement.listed_partitions;
+    if (!listed.empty() && std::ranges::count(listed, read.partition) == 0) continue;
     const auto found =
         std::ranges::find(partitions, read.partition, &RowsByPartition::value_type::first);
     matched_count += found != partitions.end();

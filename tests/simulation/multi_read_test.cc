@@ -1,0 +1,243 @@
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "client/connector.h"
+#include "client/session.h"
+#include "cluster/cluster_service.h"
+#include "simulation/framework/simulated_cluster.h"
+#include "simulation/framework/statements.h"
+#include "storage/store.h"
+#include "support/coroutine_test.h"
+
+// IN queries through node 0 of a cluster in which it is a replica of only some keys.
+namespace widecore::simulation {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr size_t kNodeCount = 7;
+constexpr int kKeyCount = 100;
+constexpr std::string_view kParts = "widecore_coordinator_multi_read_parts_total";
+constexpr std::string_view kSingleKeys = "widecore_coordinator_multi_read_single_keys_total";
+constexpr std::string_view kReads = "widecore_coordinator_reads_total";
+
+using Versions = std::map<int, int>;  // By key.
+
+Versions make_versions(int version) {
+  Versions versions;
+  for (int key = 0; key < kKeyCount; ++key) versions[key] = version;
+  return versions;
+}
+
+class MultiReadTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.start_all_nodes();
+    simulation.run_for(60s);
+    connection = simulation.run_task(client, [&]() -> Task<std::shared_ptr<client::Connection>> {
+      const auto connector = (co_await client::Connector::create({})).value();
+      co_return (co_await connector->open_connection({cluster.get_machine(0).get_address(), 9042}))
+          .value();
+    });
+    ASSERT_OK(
+        execute_query("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', "
+                      "'replication_factor': 3}"));
+    ASSERT_OK(execute_query(
+        "CREATE TABLE ks.t (k int, c int, version int, padding text, PRIMARY KEY (k, c))"));
+    simulation.run_for(1s);
+    write_all_keys(1);
+    // These open the connections, and the last ones also fill the caches.
+    for (int count = 0; count < 300; ++count) ASSERT_OK(select_all_keys());
+    simulation.run_for(1s);
+  }
+
+  Result<client::ResultSet> execute_query(const std::string& text) {
+    ByteBuffer frame;
+    protocol::append_request_frame(
+        frame, 0,
+        protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum, .page_size = 5000}});
+    const Duration start_time = simulation.get_elapsed_time();
+    Result<client::Response> response =
+        simulation.run_task(client, [&] { return connection->call(frame, kNoDeadline); });
+    last_latency = simulation.get_elapsed_time() - start_time;
+    if (!response) return std::unexpected(response.error());
+    return client::ResultSet::decode(std::move(response->message));
+  }
+  void write_all_keys(int version) {
+    for (int key = 0; key < kKeyCount; ++key) {
+      ASSERT_OK(execute_query(
+          fmt::format("INSERT INTO ks.t (k, c, version) VALUES ({}, 0, {})", key, version)));
+    }
+  }
+  // Lists some absent keys too. Expects a single page.
+  Result<Versions> select_all_keys(std::string_view clauses = "") {
+    ASSIGN_OR_RETURN(
+        const client::ResultSet rows,
+        execute_query(fmt::format("SELECT k, version FROM ks.t WHERE k IN ({}) {}",
+                                  fmt::join(std::views::iota(0, kListedCount), ", "), clauses)));
+    EXPECT_THAT(rows.get_paging_state(), IsEmpty());
+    Versions versions;
+    for (size_t index = 0; index < rows.get_row_count(); ++index) {
+      const std::span<const client::Value> row = rows.get_row(index);
+      versions[*client::decode_integer<int32_t>(row[0])] = *client::decode_integer<int32_t>(row[1]);
+    }
+    last_row_count = rows.get_row_count();
+    return versions;
+  }
+  // Sums a metric over all nodes, which must be running.
+  double sum_metric(std::string_view name) {
+    double sum = 0;
+    for (size_t node = 0; node < kNodeCount; ++node) sum += cluster.read_metric(node, name);
+    return sum;
+  }
+  // The indexes of the nodes that hold `key`.
+  std::vector<size_t> list_replicas(int key) {
+    const auto metadata = cluster.get_first_core(0).cluster->get_metadata();
+    const std::span<const NodeId> ids =
+        metadata->find_replica_map("ks")->get_replicas(compute_token(encode_integer(key)));
+    std::vector<size_t> nodes;
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      const auto is_node = [&](NodeId id) {
+        return cluster.is_same_node(metadata->get_node(id), node);
+      };
+      if (std::ranges::any_of(ids, is_node)) nodes.push_back(node);
+    }
+    return nodes;
+  }
+  // The replicas of some key that node 0 does not hold.
+  std::vector<size_t> list_remote_replicas() {
+    int key = 0;
+    while (std::ranges::count(list_replicas(key), 0) != 0) ++key;
+    return list_replicas(key);
+  }
+  void set_network_delay(Duration delay) {
+    for (size_t source = 0; source < kNodeCount; ++source) {
+      for (size_t target = 0; target < kNodeCount; ++target) {
+        if (source == target) continue;
+        simulation.set_link_delay(cluster.get_machine(source), cluster.get_machine(target), delay);
+      }
+    }
+  }
+
+  static constexpr int kListedCount = kKeyCount + 10;
+
+  Simulation simulation{1};
+  const Settings settings{.core_counts = {2, 2, 1, 3, 2, 1, 2},
+                          .replication_factor = 3,
+                          .storage_memory_percent = 10,
+                          .network = {.min_latency = 20us, .max_latency = 40us},
+                          .max_disk_latency = 100us,
+                          .request_timeout = 2s};
+  SimulatedCluster cluster{simulation, settings};
+  SimulatedMachine& client = cluster.get_client_machine();
+  std::shared_ptr<client::Connection> connection;
+  Duration last_latency{};
+  size_t last_row_count = 0;
+};
+
+TEST_F(MultiReadTest, ReadsEachKeyOnceThroughFewNodes) {
+  const double part_count = sum_metric(kParts);
+  const double single_key_count = sum_metric(kSingleKeys);
+  const double read_count = sum_metric(kReads);
+  EXPECT_EQ(select_all_keys().value(), make_versions(1));
+  // Any four of the six other nodes hold all keys.
+  EXPECT_THAT(sum_metric(kParts) - part_count, testing::AllOf(testing::Ge(1), testing::Le(4)));
+  EXPECT_EQ(sum_metric(kSingleKeys), single_key_count);
+  EXPECT_EQ(sum_metric(kReads) - read_count, kListedCount);
+}
+
+TEST_F(MultiReadTest, FrozenNodeDelaysOnlyTheFirstReads) {
+  for (size_t node = 1; node < kNodeCount; ++node) {
+    cluster.get_machine(node).pause_process();
+    Duration total_latency{};
+    for (int count = 0; count < 100; ++count) {
+      ASSERT_EQ(select_all_keys().value(), make_versions(1));
+      EXPECT_LT(last_latency, 10ms) << "node " << node << ", read " << count;
+      total_latency += last_latency;
+    }
+    EXPECT_LT(total_latency / 100, 1500us) << "node " << node;
+    cluster.get_machine(node).resume_process();
+    simulation.run_for(2s);
+  }
+}
+
+TEST_F(MultiReadTest, ReplicaThatMissedWritesCausesNoStaleRead) {
+  for (size_t node = 1; node < kNodeCount; ++node) {
+    const int version = static_cast<int>(node) + 1;
+    cluster.get_machine(node).kill_process();
+    EXPECT_EQ(select_all_keys().value(), make_versions(version - 1));
+    write_all_keys(version);
+    cluster.start_node(node);
+    while (!cluster.has_recovered(node)) {
+      ASSERT_EQ(select_all_keys().value(), make_versions(version));
+      simulation.run_for(20ms);
+    }
+    EXPECT_EQ(select_all_keys().value(), make_versions(version));
+    simulation.run_for(5s);
+  }
+}
+
+TEST_F(MultiReadTest, KeyWithoutAQuorumFailsTheQuery) {
+  const std::vector<size_t> replicas = list_remote_replicas();
+  for (const size_t index : {0, 1}) cluster.get_machine(replicas[index]).pause_process();
+  const Result<Versions> late = select_all_keys("USING TIMEOUT 20ms");
+  ASSERT_EQ(get_error_code(late), ErrorCode::timeout);
+  EXPECT_LT(last_latency, 21ms);
+  for (const size_t index : {0, 1}) cluster.get_machine(replicas[index]).kill_process();
+  simulation.run_for(10s);
+  EXPECT_EQ(get_error_code(select_all_keys()), ErrorCode::unavailable);
+}
+
+TEST_F(MultiReadTest, ShortTimeoutGivesOnePageOrATimeout) {
+  set_network_delay(500us);
+  int timeout_count = 0;
+  int success_count = 0;
+  for (Duration timeout = 500us; timeout < 10ms; timeout += 250us) {
+    const Result<Versions> versions =
+        select_all_keys(fmt::format("USING TIMEOUT {}us", timeout / 1us));
+    EXPECT_LT(last_latency, timeout + 500us);
+    if (versions) {
+      EXPECT_EQ(*versions, make_versions(1));
+    } else {
+      EXPECT_EQ(versions.error().code, ErrorCode::timeout);
+    }
+    ++(versions ? success_count : timeout_count);
+  }
+  EXPECT_GT(timeout_count, 0);
+  EXPECT_GT(success_count, 0);
+}
+
+// The first exceeds the memory that is reserved for it, and the second also its byte limit.
+TEST_F(MultiReadTest, OnlyUnexpectedlyLargePartitionsAreReadAgain) {
+  const std::string padding(10'000, 'p');
+  for (const auto [key, row_count] : {std::pair(17, 5), std::pair(60, 15)}) {
+    for (int row = 1; row <= row_count; ++row) {
+      ASSERT_OK(execute_query(
+          fmt::format("INSERT INTO ks.t (k, c, version, padding) VALUES ({}, {}, 1, '{}')", key,
+                      row, padding)));
+    }
+  }
+  simulation.run_for(1s);
+  const double read_count = sum_metric(kReads);
+  EXPECT_EQ(select_all_keys().value(), make_versions(1));
+  EXPECT_EQ(last_row_count, kKeyCount + 20);
+  EXPECT_EQ(sum_metric(kReads) - read_count, kListedCount + 2);
+}
+
+TEST_F(MultiReadTest, SucceedsThroughoutAJoin) {
+  const size_t node = cluster.add_node(std::nullopt);
+  const auto is_moving = [&] {
+    return cluster.get_first_core(0).cluster->get_metadata()->get_topology().transition.has_value();
+  };
+  ASSERT_TRUE(simulation.run_until(is_moving, 1min));
+  while (is_moving() || !cluster.is_serving(node)) {
+    ASSERT_EQ(select_all_keys().value(), make_versions(1));
+    simulation.run_for(5ms);
+  }
+  EXPECT_EQ(select_all_keys().value(), make_versions(1));
+}
+
+}  // namespace
+}  // namespace widecore::simulation
