@@ -164,6 +164,19 @@ def test_bench_checks_every_answer(shared_cluster: LocalCluster, variant: str) -
         assert " 0 wrong answers" in result.stdout
 
 
+@pytest.mark.parametrize("variant", ["--rate=300", "--concurrency=2 --single-candidate-reads"])
+def test_ranking_bench_checks_every_candidate(shared_cluster: LocalCluster, variant: str) -> None:
+    arguments = ["bench", "bid-ranking", "--hosts", shared_cluster.get_host_list(), "--json"]
+    arguments += ["--keyspace=ranking", "--users=200", "--candidates=300", "--warmup=0"]
+    arguments += ["--candidate-write-rate=1000", "--duration=1", *variant.split()]
+    (run,) = json.loads(run_widecore(*arguments, "--reload").stdout)["runs"]
+    assert run["wrong_answers"] == 0 and run["reads"] > 0 and run["writes"] > 500
+    shared_cluster.open_session().execute("DELETE FROM ranking.candidates WHERE candidate_id = 0")
+    arguments.remove("--candidate-write-rate=1000")
+    result = run_widecore(*arguments, "--candidate-write-rate=0", check=False)
+    assert result.returncode == 1 and "candidate 0 is missing" in result.stderr
+
+
 def test_steady_bench_reports_written_bytes(shared_cluster: LocalCluster) -> None:
     arguments = ["bench", "bid-lookup-steady", "--hosts", shared_cluster.get_host_list(), "--json"]
     arguments += ["--users=200", "--rate=1000", "--warmup=0", "--duration=2", "--ttl=10"]

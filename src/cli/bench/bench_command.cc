@@ -75,6 +75,11 @@ Result<> apply_workload_defaults(BenchOptions& options) {
     return make_error(ErrorCode::invalid_argument, "--extra-traffic has user {}, but --users is {}",
                       *traffic.user, options.dataset.user_count);
   }
+  if (options.ranking.candidates_per_bid > options.ranking.candidate_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--candidates-per-bid {} exceeds --candidates {}",
+                      options.ranking.candidates_per_bid, options.ranking.candidate_count);
+  }
   if (options.dataset.min_value_bytes > options.dataset.max_value_bytes) {
     return make_error(ErrorCode::invalid_argument,
                       "--min-value-bytes {} exceeds --max-value-bytes {}",
@@ -202,6 +207,19 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--seed", options.seed, "Seed of the traffic; 0: random");
 }
 
+void add_ranking_options(CLI::App& command, bench::RankingOptions& ranking) {
+  command.add_option("--candidates", ranking.candidate_count, "Candidates of bid-ranking")
+      ->check(CLI::Range(1U, 1U << 31));
+  command.add_option("--candidates-per-bid", ranking.candidates_per_bid)
+      ->check(CLI::Range(1, 10'000));
+  command
+      .add_option("--candidate-write-rate", ranking.candidate_write_rate,
+                  "Writes/s of candidates, besides --rate")
+      ->check(CLI::Range(0.0, 1e9));
+  command.add_flag("--single-candidate-reads", ranking.reads_each_candidate,
+                   "Send one request for each candidate, instead of one IN query");
+}
+
 void add_measurement_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--rate", options.rate, "Operations/s; 0: search for the highest that passes")
       ->check(CLI::Range(0.0, 1e9));
@@ -308,10 +326,12 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   command.option_defaults()->always_capture_default();
   command.add_option("workload", options->workload)
       ->required()
-      ->check(CLI::IsMember({"bid-lookup", "bid-lookup-cached", "bid-lookup-steady", "ingest"}));
+      ->check(CLI::IsMember(
+          {"bid-lookup", "bid-lookup-cached", "bid-lookup-steady", "bid-ranking", "ingest"}));
   add_client_options(command, *options);
   add_data_options(command, *options);
   add_traffic_options(command, *options);
+  add_ranking_options(command, options->ranking);
   add_measurement_options(command, *options);
   add_timeline_options(command, *options);
   command.callback([options, &exit_code] {

@@ -25,14 +25,22 @@ Benchmark::Benchmark(const BenchOptions& options)
     : options_(options),
       dataset_(options.dataset),
       tracker_(dataset_, get_wall_time().time_since_epoch() / 1ms),
+      candidate_tracker_(options.has_candidates() ? options.ranking.candidate_count : 0),
       generators_(get_core_count()),
       next_seed_(options.seed) {}
 
 Task<Result<>> Benchmark::connect_generators() {
   auto results = co_await run_on_all_cores([this]() -> Task<Result<>> {
     CO_ASSIGN_OR_RETURN(auto table, co_await FeatureTable::open(options_, dataset_, tracker_));
-    generators_[get_core_id()] =
-        std::make_unique<LoadGenerator>(options_, dataset_, tracker_, std::move(table));
+    auto candidates =
+        options_.has_candidates()
+            ? std::make_unique<CandidateTable>(options_, candidate_tracker_, table->get_session())
+            : nullptr;
+    std::unique_ptr<LoadGenerator>& generator = generators_[get_core_id()];
+    generator = std::make_unique<LoadGenerator>(options_, dataset_, tracker_, std::move(table),
+                                                std::move(candidates));
+    if (options_.has_candidates())
+      co_return co_await generator->get_candidates().prepare_statements();
     co_return {};
   });
   for (Result<>& result : results) CO_RETURN_IF_ERROR(std::move(result));
@@ -50,12 +58,13 @@ Task<Result<>> Benchmark::run_user_phase(std::string name, uint64_t user_count, 
   while (!co_await running.wait_until(get_monotonic_time() + kProgressInterval)) {
     const auto counts = co_await run_on_all_cores(
         [this] { return generators_[get_core_id()]->get_finished_user_count(); });
-    log_info("{}: {} of {} users", name, std::reduce(counts.begin(), counts.end()), user_count);
+    log_info("{}: {} of {} partitions", name, std::reduce(counts.begin(), counts.end()),
+             user_count);
   }
   for (Result<>& result : results) {
     if (!result) co_return make_error(result.error().code, "{}: {}", name, result.error().message);
   }
-  log_info("{}: {} users in {:.1f} s", name, user_count,
+  log_info("{}: {} partitions in {:.1f} s", name, user_count,
            to_seconds(get_monotonic_time() - start_time));
   co_return {};
 }
@@ -68,6 +77,18 @@ Task<Result<>> Benchmark::load_missing_users() {
   if (loaded_count >= user_count) co_return {};
   CO_RETURN_IF_ERROR(co_await load_users(loaded_count, user_count));
   co_return co_await table.write_loaded_user_count(user_count);
+}
+
+Task<Result<>> Benchmark::load_missing_candidates() {
+  CandidateTable& table = generators_[0]->get_candidates();
+  CO_ASSIGN_OR_RETURN(const uint32_t loaded_count, co_await table.read_loaded_count());
+  const uint32_t count = options_.ranking.candidate_count;
+  log_info("{} candidates are loaded", loaded_count);
+  if (loaded_count >= count) co_return {};
+  CO_RETURN_IF_ERROR(co_await run_user_phase(
+      "load of candidates", count - loaded_count,
+      [&](LoadGenerator& generator) { return generator.load_candidates(loaded_count, count); }));
+  co_return co_await table.write_loaded_count(count);
 }
 
 // The last part records the whole load. If another part is missing, reads report wrong answers.
@@ -228,6 +249,7 @@ Task<Result<BenchResult>> Benchmark::run_workload() {
     });
   };
   if (options_.has_loaded_rows) CO_RETURN_IF_ERROR(co_await load_missing_users());
+  if (options_.has_candidates()) CO_RETURN_IF_ERROR(co_await load_missing_candidates());
   tracker_.set_load_end_time(get_wall_time());
   if (!options_.skips_compaction_wait) co_await wait_for_compaction();
   if (options_.warms_cache && !options_.skips_cache_warmup)

@@ -23,6 +23,7 @@ class Benchmark {
   Task<Result<>> connect_generators();
   Task<Result<>> run_user_phase(std::string name, uint64_t user_count, UserPhase phase);
   Task<Result<>> load_missing_users();
+  Task<Result<>> load_missing_candidates();
   Task<Result<>> load_user_part();
   Task<Result<>> load_users(UserId first_user, UserId end_user);
   Task<std::optional<ServerMetrics>> fetch_metrics();
@@ -36,6 +37,7 @@ class Benchmark {
   const BenchOptions& options_;
   const Dataset dataset_;
   WriteTracker tracker_;
+  CandidateTracker candidate_tracker_;
   std::vector<std::unique_ptr<LoadGenerator>> generators_;
   uint64_t next_seed_;
   bool has_wrong_answer_ = false;

@@ -1,5 +1,7 @@
 #include "cli/bench/feature_table.h"
 
+#include "cli/bench/candidate_table.h"
+#include "cli/bench/setup_requests.h"
 #include "model/token.h"
 
 namespace widecore::cli::bench {
@@ -8,25 +10,6 @@ namespace {
 using client::Value;
 
 constexpr UserId kLoadRecordUser = -1;
-constexpr int kMaxSetupAttempts = 10;
-constexpr Duration kSetupTimeout = 30s;
-
-Task<Result<>> execute_all(client::Session& session, std::vector<std::string> statements) {
-  for (const std::string& statement : statements) {
-    CO_RETURN_IF_ERROR(co_await session.execute_query(statement, {}, {.timeout = kSetupTimeout}));
-  }
-  co_return {};
-}
-
-// Repeats an unmeasured request, which may meet an overloaded or just restarted cluster.
-template <typename Function>
-Task<Result<client::ResultSet>> retry_request(Function send_request) {
-  for (int attempt = 1;; ++attempt) {
-    Result<client::ResultSet> result = co_await send_request();
-    if (result || attempt == kMaxSetupAttempts) co_return result;
-    co_await sleep_for(attempt * 200ms);
-  }
-}
 
 // Returns "value", "value1", ..., each followed by `suffix`, separated by commas.
 std::string format_value_columns(const DatasetOptions& options, std::string_view suffix = "") {
@@ -48,12 +31,11 @@ std::string format_table_name(const BenchOptions& options, const Dataset& datase
 
 Task<Result<>> FeatureTable::create_schema(const BenchOptions& options, const Dataset& dataset) {
   const std::string table = format_table_name(options, dataset);
-  std::vector<std::string> statements = {
-      fmt::format("CREATE KEYSPACE IF NOT EXISTS {} WITH replication = "
-                  "{{'class': 'NetworkTopologyStrategy', 'replication_factor': {}}}",
-                  options.keyspace, options.replication_factor)};
-  if (options.reloads) statements.push_back(fmt::format("DROP TABLE IF EXISTS {}", table));
-  statements.push_back(fmt::format(
+  const std::string create_keyspace = fmt::format(
+      "CREATE KEYSPACE IF NOT EXISTS {} WITH replication = "
+      "{{'class': 'NetworkTopologyStrategy', 'replication_factor': {}}}",
+      options.keyspace, options.replication_factor);
+  const std::string create_table = fmt::format(
       "CREATE TABLE IF NOT EXISTS {} (user_id {}, feature text, event_time timestamp, {}, {} "
       "default_time_to_live = 2592000{}{}{}",
       table, get_key_type_name(options.dataset.key_type),
@@ -64,14 +46,19 @@ Task<Result<>> FeatureTable::create_schema(const BenchOptions& options, const Da
       options.dataset.has_aged_rows && !options.table_options.contains("gc_grace_seconds")
           ? " AND gc_grace_seconds = 0"
           : "",
-      options.table_options.empty() ? "" : " AND ", options.table_options));
+      options.table_options.empty() ? "" : " AND ", options.table_options);
   CO_ASSIGN_OR_RETURN(const auto session, co_await client::Session::connect(options.session));
-  if (options.reloads) {
-    // Generated data needs no snapshot. The table may be missing, or the option unknown.
-    const std::string alter = fmt::format("ALTER TABLE {} WITH allow_auto_snapshot = false", table);
-    std::ignore = co_await session->execute_query(alter, {}, {.timeout = kSetupTimeout});
-  }
-  Result<> result = co_await execute_all(*session, std::move(statements));
+  const auto create_tables = [&]() -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(
+        co_await session->execute_query(create_keyspace, {}, {.timeout = kSetupTimeout}));
+    if (options.reloads) CO_RETURN_IF_ERROR(co_await drop_generated_table(*session, table));
+    CO_RETURN_IF_ERROR(
+        co_await session->execute_query(create_table, {}, {.timeout = kSetupTimeout}));
+    if (options.has_candidates())
+      co_return co_await CandidateTable::create_table(options, *session);
+    co_return {};
+  };
+  Result<> result = co_await create_tables();
   co_await session->close();
   co_return result;
 }

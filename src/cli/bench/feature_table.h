@@ -22,7 +22,7 @@ class FeatureTable {
   FeatureTable(const BenchOptions& options, const Dataset& dataset, const WriteTracker& tracker,
                std::unique_ptr<client::Session> session);
 
-  const client::Session& get_session() const { return *session_; }
+  client::Session& get_session() { return *session_; }
   Task<Result<client::ResultSet>> read_rows(ReadRequest request) {
     return send_read(request, request_options_);
   }

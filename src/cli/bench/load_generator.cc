@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kClosedLoopConcurrency = 64;
 constexpr size_t kMaxInFlightCount = 20000;
+constexpr UserId kNoUser = -1;
 constexpr uint64_t kUnknownUserCount = uint64_t{1} << 40;
 
 // A read sees earlier writes only if their replica sets must overlap.
@@ -36,11 +37,13 @@ Freshness determine_freshness(const BenchOptions& options) {
 }  // namespace
 
 LoadGenerator::LoadGenerator(const BenchOptions& options, const Dataset& dataset,
-                             WriteTracker& tracker, std::unique_ptr<FeatureTable> table)
+                             WriteTracker& tracker, std::unique_ptr<FeatureTable> table,
+                             std::unique_ptr<CandidateTable> candidates)
     : options_(options),
       dataset_(dataset),
       tracker_(tracker),
       table_(std::move(table)),
+      candidates_(std::move(candidates)),
       freshness_(determine_freshness(options)),
       read_users_(options.dataset.user_count, options.traffic.read_skew),
       write_users_(options.dataset.user_count, options.traffic.write_skew) {}
@@ -74,6 +77,11 @@ Task<Result<>> LoadGenerator::load_users(UserId first_user, UserId end_user, uin
     }
     co_return {};
   });
+}
+
+Task<Result<>> LoadGenerator::load_candidates(CandidateId first_id, CandidateId end_id) {
+  return process_users(first_id, end_id,
+                       [this](CandidateId id) { return candidates_->load_candidate(id); });
 }
 
 Task<Result<>> LoadGenerator::verify_users(UserId first_user, UserId end_user) {
@@ -138,6 +146,33 @@ Task<> LoadGenerator::run_read(const TrafficPhase& phase, ReadRequest request,
                          rows ? nullptr : &rows.error(), check ? nullptr : &check.error()});
 }
 
+Task<> LoadGenerator::run_bid(const TrafficPhase& phase, ReadRequest request,
+                              std::vector<CandidateId> ids, MonotonicTime intended_time) {
+  CandidateTable::ReadOutcome outcome;
+  const auto read_candidates = [&]() -> Task<> {
+    outcome = co_await candidates_->read_candidates(std::move(ids),
+                                                    freshness_.includes_acknowledged_writes);
+  };
+  WaitGroup candidate_read;
+  candidate_read.spawn(read_candidates());
+  const AnswerChecker checker(dataset_, tracker_, request, freshness_);
+  const Result<client::ResultSet> rows = co_await table_->read_rows(request);
+  const Result<> check = rows ? checker.check_rows(*rows) : Result<>();
+  co_await candidate_read.wait();
+  if (!rows) outcome.status = std::unexpected(rows.error());
+  if (!check) outcome.check = check;
+  record_outcome(phase, {request.user, /*is_read=*/true, intended_time,
+                         outcome.status ? nullptr : &outcome.status.error(),
+                         outcome.check ? nullptr : &outcome.check.error()});
+}
+
+Task<> LoadGenerator::run_candidate_write(const TrafficPhase& phase, CandidateId id,
+                                          MonotonicTime intended_time) {
+  const Result<> result = co_await candidates_->write_candidate(id);
+  record_outcome(phase,
+                 {kNoUser, /*is_read=*/false, intended_time, result ? nullptr : &result.error()});
+}
+
 Task<> LoadGenerator::run_write(const TrafficPhase& phase, UserId user, uint32_t feature,
                                 MonotonicTime intended_time) {
   const size_t feature_index = dataset_.get_feature_index(user, feature);
@@ -162,17 +197,23 @@ bool LoadGenerator::draw_is_read(const TrafficPhase& phase, Random& random) cons
 
 Task<> LoadGenerator::run_operation(const TrafficPhase& phase, bool is_read, Random& random,
                                     MonotonicTime intended_time) {
+  if (is_read && candidates_ != nullptr && !phase.user) {
+    const ReadRequest request = draw_read(phase, random);
+    return run_bid(phase, request, candidates_->draw_candidates(random), intended_time);
+  }
   if (is_read) return run_read(phase, draw_read(phase, random), intended_time);
   const UserId user = phase.user ? *phase.user : write_users_.draw_index(random);
   return run_write(phase, user, random.draw_below(dataset_.get_feature_count(user)), intended_time);
 }
 
-Task<> LoadGenerator::run_open_loop(const TrafficPhase& phase, Random& random) {
+template <typename Function>
+Task<> LoadGenerator::run_arrivals(const TrafficPhase& phase, double rate, Random& random,
+                                   Function start_operation) {
   const Error rejection{ErrorCode::overloaded, "the generator has too many requests in flight"};
   WaitGroup operations;
   double offset_seconds = 0;
   while (true) {
-    offset_seconds -= std::log(1 - random.draw_fraction()) / phase.rate;
+    offset_seconds -= std::log(1 - random.draw_fraction()) / rate;
     const Duration offset(static_cast<int64_t>(offset_seconds * 1e9));
     if (offset >= std::chrono::seconds(phase.duration_seconds)) break;
     const MonotonicTime intended_time = phase.start_time + offset;
@@ -180,14 +221,32 @@ Task<> LoadGenerator::run_open_loop(const TrafficPhase& phase, Random& random) {
     co_await yield_if_needed();
     statistics_.send_delay.record_value(
         std::max(get_monotonic_time() - intended_time, Duration()).count());
-    const bool is_read = draw_is_read(phase, random);
-    if (operations.get_pending_count() >= kMaxInFlightCount) {
-      record_outcome(phase, {phase.user.value_or(0), is_read, intended_time, &rejection});
-    } else {
-      operations.spawn(run_operation(phase, is_read, random, intended_time));
-    }
+    const bool is_rejected = operations.get_pending_count() >= kMaxInFlightCount;
+    operations.spawn(start_operation(intended_time, is_rejected ? &rejection : nullptr));
   }
   co_await operations.wait();
+}
+
+Task<> LoadGenerator::run_open_loop(const TrafficPhase& phase, Random& random) {
+  return run_arrivals(phase, phase.rate, random, [&](MonotonicTime time, const Error* rejection) {
+    const bool is_read = draw_is_read(phase, random);
+    if (rejection == nullptr) return run_operation(phase, is_read, random, time);
+    return invoke_as_task([=, this, &phase] {
+      record_outcome(phase, {phase.user.value_or(0), is_read, time, rejection});
+    });
+  });
+}
+
+Task<> LoadGenerator::run_candidate_writes(const TrafficPhase& phase, Random& random) {
+  const double rate = options_.ranking.candidate_write_rate / get_core_count();
+  if (candidates_ == nullptr || !phase.writes_candidates || rate == 0) co_return;
+  co_await run_arrivals(phase, rate, random, [&](MonotonicTime time, const Error* rejection) {
+    if (rejection == nullptr)
+      return run_candidate_write(phase, candidates_->draw_written_candidate(random), time);
+    return invoke_as_task([=, this, &phase] {
+      record_outcome(phase, {kNoUser, /*is_read=*/false, time, rejection});
+    });
+  });
 }
 
 Task<> LoadGenerator::run_closed_loop(const TrafficPhase& phase, Random& random) {
@@ -201,7 +260,10 @@ Task<> LoadGenerator::run_closed_loop(const TrafficPhase& phase, Random& random)
 
 Task<> LoadGenerator::run_observed_traffic(TrafficPhase phase) {
   Random random(mix_bits(phase.seed) + get_core_id());
-  co_await run_open_loop(phase, random);
+  WaitGroup loops;
+  loops.spawn(run_open_loop(phase, random));
+  loops.spawn(run_candidate_writes(phase, random));
+  co_await loops.wait();
 }
 
 Task<> LoadGenerator::run_traffic(TrafficPhase phase) {
@@ -211,6 +273,7 @@ Task<> LoadGenerator::run_traffic(TrafficPhase phase) {
   co_await sleep_until(phase.start_time);
   const double initial_busy_seconds = get_metric_value(kBusySecondsMetric);
   WaitGroup loops;
+  loops.spawn(run_candidate_writes(phase, random));
   if (phase.concurrency == 0) loops.spawn(run_open_loop(phase, random));
   for (uint32_t index = 0; index < phase.concurrency; ++index) {
     loops.spawn(run_closed_loop(phase, random));

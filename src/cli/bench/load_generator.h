@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "cli/bench/candidate_table.h"
 #include "cli/bench/feature_table.h"
 #include "cli/bench/statistics.h"
 #include "cli/bench/zipf.h"
@@ -28,15 +29,18 @@ struct TrafficPhase {
   std::optional<UserId> user;            // If set, all operations are for this user.
   // If set, it replaces the generator's statistics.
   std::function<void(const OperationOutcome&)> observe_outcome;
+  bool writes_candidates = true;  // If the workload has any.
 };
 
 // Generates one thread's share of the load. Ownership: the core that created it.
 class LoadGenerator {
  public:
+  // `candidates` is null unless the workload has them.
   LoadGenerator(const BenchOptions& options, const Dataset& dataset, WriteTracker& tracker,
-                std::unique_ptr<FeatureTable> table);
+                std::unique_ptr<FeatureTable> table, std::unique_ptr<CandidateTable> candidates);
 
   FeatureTable& get_table() { return *table_; }
+  CandidateTable& get_candidates() { return *candidates_; }
   // The statistics of the running or last phase.
   const RunStatistics& get_statistics() const { return statistics_; }
   // The number of users that the running load_users() or verify_users() has finished.
@@ -45,6 +49,7 @@ class LoadGenerator {
   // These work in a closed loop on this thread's share of the users from `first_user` to
   // `end_user`.
   Task<Result<>> load_users(UserId first_user, UserId end_user, uint32_t pass);
+  Task<Result<>> load_candidates(CandidateId first_id, CandidateId end_id);
   // Errors: also corruption, for a wrong answer.
   Task<Result<>> verify_users(UserId first_user, UserId end_user);
 
@@ -58,13 +63,23 @@ class LoadGenerator {
   using UserFunction = std::function<Task<Result<>>(UserId)>;
 
   Task<Result<>> process_users(UserId first_user, UserId end_user, UserFunction function);
+  // Spawns `start_operation(intended_time, rejection)` `rate` times per second. `rejection` is an
+  // error that the operation must record instead of being sent, or null.
+  template <typename Function>
+  Task<> run_arrivals(const TrafficPhase& phase, double rate, Random& random,
+                      Function start_operation);
   Task<> run_open_loop(const TrafficPhase& phase, Random& random);
+  Task<> run_candidate_writes(const TrafficPhase& phase, Random& random);
   Task<> run_closed_loop(const TrafficPhase& phase, Random& random);
   bool draw_is_read(const TrafficPhase& phase, Random& random) const;
   Task<> run_operation(const TrafficPhase& phase, bool is_read, Random& random,
                        MonotonicTime intended_time);
   ReadRequest draw_read(const TrafficPhase& phase, Random& random) const;
   Task<> run_read(const TrafficPhase& phase, ReadRequest request, MonotonicTime intended_time);
+  Task<> run_bid(const TrafficPhase& phase, ReadRequest request, std::vector<CandidateId> ids,
+                 MonotonicTime intended_time);
+  Task<> run_candidate_write(const TrafficPhase& phase, CandidateId id,
+                             MonotonicTime intended_time);
   Task<> run_write(const TrafficPhase& phase, UserId user, uint32_t feature,
                    MonotonicTime intended_time);
   void record_outcome(const TrafficPhase& phase, OperationOutcome outcome);
@@ -73,6 +88,7 @@ class LoadGenerator {
   const Dataset& dataset_;
   WriteTracker& tracker_;
   const std::unique_ptr<FeatureTable> table_;
+  const std::unique_ptr<CandidateTable> candidates_;
   const Freshness freshness_;
   const ZipfDistribution read_users_;
   const ZipfDistribution write_users_;

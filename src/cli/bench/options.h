@@ -45,6 +45,14 @@ struct TrafficOptions {
   double write_skew = 0.5;
 };
 
+// In `bid-ranking`, each read is a bid: a user's lookup and, concurrently, some candidates.
+struct RankingOptions {
+  uint32_t candidate_count = 1'000'000;
+  uint32_t candidates_per_bid = 100;
+  double candidate_write_rate = 10'000;  // Per second, besides BenchOptions::rate.
+  bool reads_each_candidate = false;     // With one request for each, instead of one IN relation.
+};
+
 // Traffic that joins the workload's for part of a timeline.
 struct ExtraTraffic {
   std::string name;
@@ -65,6 +73,7 @@ struct BenchOptions {
   std::string table_options;
   DatasetOptions dataset;
   TrafficOptions traffic;
+  RankingOptions ranking;
   bool has_loaded_rows = true;  // False for a workload that starts empty.
   bool warms_cache = false;     // Reads every user once before measuring.
   bool skips_cache_warmup = false;
@@ -92,6 +101,7 @@ struct BenchOptions {
   std::vector<ExtraTraffic> extra_traffic;
   std::string label;  // Names the system or variant in the JSON result.
 
+  bool has_candidates() const { return workload == "bid-ranking"; }
   bool searches_rate() const { return rate == 0 && concurrency == 0; }
 };
 

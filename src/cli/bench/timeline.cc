@@ -55,9 +55,11 @@ class TimelineThread {
          .seed = options_.seed + group,
          .write_fraction = traffic.write_fraction,
          .user = traffic.user,
-         .observe_outcome = [this, group](const OperationOutcome& outcome) {
-           record_outcome(group == kMainGroup ? select_group(outcome) : group, outcome);
-         }});
+         .observe_outcome =
+             [this, group](const OperationOutcome& outcome) {
+               record_outcome(group == kMainGroup ? select_group(outcome) : group, outcome);
+             },
+         .writes_candidates = group == kMainGroup});
   }
 
   // Of an operation of the workload. One for the user of an extra traffic belongs to its group.
