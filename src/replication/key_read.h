@@ -51,6 +51,8 @@ struct MultiRead {
   size_t expected_result_bytes = kDefaultByteLimit;
   // If set, the first key's result is never discarded, so that the caller makes progress.
   bool retains_first_result = true;
+  // If set, the caller uses the results of the other keys when one times out.
+  bool allows_partial_results = false;
   std::vector<KeyRead> keys{};  // At most kMaxKeyCount.
 };
 

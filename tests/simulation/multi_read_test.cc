@@ -226,6 +226,41 @@ TEST_F(MultiReadTest, OnlyUnexpectedlyLargePartitionsAreReadAgain) {
   EXPECT_EQ(sum_metric(kReads) - read_count, kListedCount + 2);
 }
 
+TEST_F(MultiReadTest, PartialResultHasAllKeysWithAQuorumWithinTheTimeout) {
+  const std::vector<size_t> replicas = list_remote_replicas();
+  Versions expected = make_versions(1);
+  std::erase_if(expected, [&](const auto& entry) {
+    const std::vector<size_t> nodes = list_replicas(entry.first);
+    return std::ranges::count(nodes, replicas[0]) != 0 &&
+           std::ranges::count(nodes, replicas[1]) != 0;
+  });
+  for (const size_t index : {0, 1}) cluster.get_machine(replicas[index]).pause_process();
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_EQ(select_all_keys("USING TIMEOUT 10ms ALLOW PARTIAL RESULTS").value(), expected);
+    EXPECT_LT(last_latency, 10500us);
+  }
+}
+
+// The timeouts end before, between and after the reads of the large partition.
+TEST_F(MultiReadTest, PartialResultHasNoPartOfAPartition) {
+  constexpr size_t kAddedRowCount = 60;
+  const std::string padding(10'000, 'p');
+  for (size_t row = 1; row <= kAddedRowCount; ++row) {
+    ASSERT_OK(execute_query(fmt::format(
+        "INSERT INTO ks.t (k, c, version, padding) VALUES (17, {}, 1, '{}')", row, padding)));
+  }
+  set_network_delay(500us);
+  std::set<bool> outcomes;
+  for (Duration timeout = 5ms; timeout < 40ms; timeout += 500us) {
+    const Versions versions =
+        select_all_keys(fmt::format("USING TIMEOUT {}us ALLOW PARTIAL RESULTS", timeout / 1us))
+            .value();
+    EXPECT_EQ(last_row_count, versions.size() + (versions.contains(17) ? kAddedRowCount : 0));
+    outcomes.insert(versions.contains(17));
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
 TEST_F(MultiReadTest, SucceedsThroughoutAJoin) {
   const size_t node = cluster.add_node(std::nullopt);
   const auto is_moving = [&] {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cql/execution/execution_services.h"
+#include "protocol/missing_partitions.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::cql {
@@ -76,6 +77,10 @@ Result<> BoundSelect::bind_page_options(const protocol::QueryParameters& paramet
   ASSIGN_OR_RETURN(page_options.limit, evaluate_limit(plan.limit, context, "LIMIT"));
   ASSIGN_OR_RETURN(page_options.per_partition_limit,
                    evaluate_limit(plan.per_partition_limit, context, "PER PARTITION LIMIT"));
+  if (plan.allows_partial_results) {
+    if (!parameters.paging_state.empty()) return make_paging_state_error();
+    return protocol::MissingPartitions::validate_keys(keys);
+  }
   if (parameters.page_size > 0) {
     if (plan.sort_column_count != 0) {
       return make_invalid_error(

@@ -24,8 +24,10 @@ class BoundSelect {
 
   bool is_scan() const { return plan.restrictions.partition_key.empty(); }
   bool is_system_table() const { return replica_map == nullptr; }
-  // Whether the page starts with the only selected partition.
-  bool is_single_partition() const { return keys.size() == 1 && !paging_state; }
+  // Whether the page starts with the only selected partition, and fails with it.
+  bool is_single_partition() const {
+    return keys.size() == 1 && !paging_state && !plan.allows_partial_results;
+  }
   ReadCommand make_command(Bytes key, const Slice& slice) const;
   // Requires is_single_partition().
   ReadCommand make_first_command() const;

@@ -66,7 +66,8 @@ Task<MultiPartitionSelect::Wave> MultiPartitionSelect::read_wave(std::span<const
   read = {.replica_map = select_.replica_map,
           .command = select_.make_command({}, page.get_slice(select_.ranges)),
           .options = select_.get_request_options(),
-          .expected_result_bytes = wave.reservation.bytes_per_read};
+          .expected_result_bytes = wave.reservation.bytes_per_read,
+          .allows_partial_results = select_.plan.allows_partial_results};
   if (read_count > full_size_count) read.command.byte_limit = kMaxConcurrentReadBytes / read_count;
   read.keys.reserve(read_count);
   for (const Bytes key : keys.first(read_count)) read.keys.push_back({key, compute_token(key)});
@@ -86,8 +87,9 @@ bool MultiPartitionSelect::needs_second_read(const MultiRead& read, size_t index
          read.command.byte_limit < get_isolation_byte_limit(slice);
 }
 
-Task<Result<size_t>> MultiPartitionSelect::consume_wave(Wave& wave) {
-  const PageBuilder& page = reader_.get_page();
+Task<Result<size_t>> MultiPartitionSelect::consume_wave(Wave& wave,
+                                                        protocol::MissingPartitions& missing) {
+  PageBuilder& page = reader_.get_page();
   std::vector<KeyRead>& key_reads = wave.read.keys;
   // The second reads of the next keys that need one. Those before `second_index` are consumed.
   Wave second_wave;
@@ -110,8 +112,19 @@ Task<Result<size_t>> MultiPartitionSelect::consume_wave(Wave& wave) {
       }
       key_read = &second_wave.read.keys[second_index++];
     }
-    CO_ASSIGN_OR_RETURN(const ReadResult result, std::move(*key_read->result));
-    CO_RETURN_IF_ERROR(co_await reader_.consume_partition(key_read->key, result));
+    const Result<ReadResult> result = std::move(*key_read->result);
+    const PageBuilder::Checkpoint checkpoint = page.get_checkpoint();
+    Result<> status;
+    if (result) [[likely]] {
+      status = co_await reader_.consume_partition(key_read->key, *result);
+      if (status) [[likely]]
+        continue;
+    }
+    const Error& error = result ? status.error() : result.error();
+    if (!select_.plan.allows_partial_results || !missing.try_add_partition(key_read->key, error)) {
+      co_return std::unexpected(error);
+    }
+    page.discard_partition(checkpoint);
   }
   co_return index;
 }
@@ -121,13 +134,15 @@ Task<Result<>> MultiPartitionSelect::read_partitions() {
   std::span<const Bytes> keys = select_.keys;
   if (select_.paging_state)
     keys = {std::ranges::find(keys, select_.paging_state->partition_key) + 1, keys.end()};
+  protocol::MissingPartitions missing;
   while (!keys.empty() && !reader_.get_page().is_page_complete()) {
     Wave wave = co_await read_wave(keys, ConcurrentReadLimiter::kMaxReadCount);
-    CO_ASSIGN_OR_RETURN(const size_t consumed_count, co_await consume_wave(wave));
+    CO_ASSIGN_OR_RETURN(const size_t consumed_count, co_await consume_wave(wave, missing));
     keys = keys.subspan(consumed_count);
     // Only here, so that the next page does not read the rest of a wave again.
     reader_.end_page_if_slow();
   }
+  missing.append_warnings(response_.warnings);
   reader_.set_has_more_partitions(!keys.empty());
   co_return Result<>();
 }

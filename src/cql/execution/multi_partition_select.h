@@ -2,6 +2,7 @@
 
 #include "cql/execution/concurrent_read_limiter.h"
 #include "cql/execution/page_reader.h"
+#include "protocol/missing_partitions.h"
 #include "replication/key_read.h"
 
 namespace widecore::cql {
@@ -30,7 +31,7 @@ class MultiPartitionSelect {
   // Whether the result of key `index` was discarded or cut to share the memory of `read`.
   bool needs_second_read(const replication::MultiRead& read, size_t index) const;
   // Adds the partitions of `wave` to the page until that is complete, and returns their number.
-  Task<Result<size_t>> consume_wave(Wave& wave);
+  Task<Result<size_t>> consume_wave(Wave& wave, protocol::MissingPartitions& missing);
   // How many reads can each have the byte limit of a single read.
   size_t get_full_size_read_count() const;
 

@@ -408,6 +408,12 @@ void PageBuilder::finish_partition() {
   if (status_ && has_open_group_ && plan_.group_column_count) close_group();
 }
 
+void PageBuilder::discard_partition(Checkpoint checkpoint) {
+  output_.resize(checkpoint.output_size);
+  row_count_ = checkpoint.row_count;
+  is_partition_finished_ = true;
+}
+
 void PageBuilder::end_page_early() {
   if (options_.page_size == kNoRowLimit) return;
   if (has_open_group_) {

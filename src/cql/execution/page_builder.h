@@ -45,6 +45,16 @@ class PageBuilder : public PoolAllocated {
   bool is_result_suspended() const { return is_result_suspended_; }
   Result<> resume_result(const ReadResult& result);
 
+  // The end of the rows, between two partitions.
+  struct Checkpoint {
+    size_t output_size = 0;
+    uint32_t row_count = 0;
+  };
+  Checkpoint get_checkpoint() const { return {output_.size(), row_count_}; }
+  // Ends the current partition without its rows. `checkpoint` is from before its begin_partition().
+  // Requires an unpaged plan without aggregates or sorting.
+  void discard_partition(Checkpoint checkpoint);
+
   size_t get_output_size() const { return output_.size(); }
   bool is_page_complete() const { return is_page_complete_; }
   bool needs_partition_rows() const { return !is_page_complete_ && !is_partition_finished_; }

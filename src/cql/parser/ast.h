@@ -100,6 +100,7 @@ struct SelectStatement {
   std::optional<Expression> limit;                // An `integer` or a `bind_marker`.
   bool allows_filtering = false;
   bool bypasses_cache = false;
+  bool allows_partial_results = false;
   UsingClause using_clause;
 };
 

@@ -157,9 +157,11 @@ SelectStatement parse_select(ParseCursor& cursor) {
     select.per_partition_limit = parse_integer_or_marker(cursor);
   }
   if (cursor.accept_syntax("limit")) select.limit = parse_integer_or_marker(cursor);
-  select.allows_filtering = accept_clause(cursor, "allow", "filtering");
+  select.allows_filtering =
+      !cursor.is_at("allow partial") && accept_clause(cursor, "allow", "filtering");
   select.bypasses_cache = accept_clause(cursor, "bypass", "cache");
   select.using_clause = parse_using_clause(cursor, kSelectOptions);
+  select.allows_partial_results = accept_clause(cursor, "allow", "partial results");
   return select;
 }
 

@@ -234,6 +234,19 @@ Term compile_filter_subject(const Condition& filter, TermCompiler& compiler) {
   return tuple;
 }
 
+// A missing partition must not change the rows of any other.
+Result<> check_partial_results(const SelectPlan& plan) {
+  if (plan.restrictions.partition_key.empty()) {
+    return make_invalid_error("ALLOW PARTIAL RESULTS requires = or IN on the whole partition key");
+  }
+  if (!plan.aggregates.empty() || plan.limit || plan.sort_column_count != 0) {
+    return make_invalid_error(
+        "ALLOW PARTIAL RESULTS excludes aggregates, LIMIT, and ORDER BY across partitions; PER "
+        "PARTITION LIMIT is allowed");
+  }
+  return {};
+}
+
 }  // namespace
 
 protocol::ColumnSpec make_column_spec(const TableSchema& table, std::string name,
@@ -250,7 +263,8 @@ Result<SelectPlan> compile_select(const SelectStatement& statement, TermCompiler
   SelectPlan plan{.table = &compiler.get_table(),
                   .reads_first_row_only = statement.is_distinct,
                   .is_wildcard = statement.selectors.empty(),
-                  .bypasses_cache = statement.bypasses_cache};
+                  .bypasses_cache = statement.bypasses_cache,
+                  .allows_partial_results = statement.allows_partial_results};
   RETURN_IF_ERROR(compile_outputs(statement, compiler, plan));
   ASSIGN_OR_RETURN(plan.restrictions, compile_restrictions(statement.where, compiler));
   if (compiler.get_aggregates().size() != plan.aggregates.size()) {
@@ -267,6 +281,7 @@ Result<SelectPlan> compile_select(const SelectStatement& statement, TermCompiler
   RETURN_IF_ERROR(compile_ordering(statement, compiler, plan));
   if (statement.is_distinct) RETURN_IF_ERROR(check_distinct(plan, compiler.get_inputs()));
   RETURN_IF_ERROR(compile_grouping(statement, compiler, plan));
+  if (plan.allows_partial_results) RETURN_IF_ERROR(check_partial_results(plan));
 
   const Restrictions& restrictions = plan.restrictions;
   const bool needs_filtering =

@@ -40,6 +40,8 @@ struct SelectPlan {
   bool returns_static_only_row = false;
   bool is_wildcard = false;
   bool bypasses_cache = false;
+  // The result omits, and names, the partitions whose reads have failed.
+  bool allows_partial_results = false;
 };
 
 // Errors: invalid_argument.

@@ -14,6 +14,16 @@ namespace {
 
 constexpr Duration kAvoidanceDuration = 50ms;
 
+// The receiver of a part gives up first, so that its errors arrive in time. For partial results
+// that must hold with a short timeout too, or one late key would lose all keys of the part.
+Duration compute_part_timeout(const MultiRead& read, MonotonicTime now) {
+  constexpr Duration kRoundTripAllowance = 500us;
+  const Duration remaining = read.options.deadline - now;
+  const Duration round_trip =
+      read.allows_partial_results ? std::min(remaining / 4, kRoundTripAllowance) : Duration();
+  return remaining - std::max(remaining / 16, round_trip);
+}
+
 // Whether another replica would probably report the same. Any other error is left to a single read,
 // which knows when to try another replica or to fetch metadata.
 bool is_final_error(const Error& error) {
@@ -174,8 +184,7 @@ void MultiReadCoordinator::Round::route_keys(KeyIndexes indexes) {
 
 bool MultiReadCoordinator::Round::send_part(Part& part) {
   for (const uint32_t index : part.indexes) routes_[index].asked_nodes.push_back(part.node);
-  // The receiver gives up first, so that the results of its other keys arrive in time.
-  const Duration timeout = (read_.options.deadline - part.start_time) / 16 * 15;
+  const Duration timeout = compute_part_timeout(read_, part.start_time);
   if (part.replica.peer->start_call(kMultiReadVerb, part, [&](ByteBuffer& output) {
         append_multi_read_request(output, read_, part.indexes, timeout);
       }) != rpc::SendStatus::queued) {
