@@ -54,11 +54,13 @@ void MultiPartitionSelect::record_results(Wave& wave) {
 }
 
 Task<MultiPartitionSelect::Wave> MultiPartitionSelect::read_wave(std::span<const Bytes> keys,
-                                                                 size_t max_read_count) {
+                                                                 WaveKind kind) {
   const PageBuilder& page = reader_.get_page();
   const TableId table_id = select_.plan.table->table_id;
   const size_t full_size_count = get_full_size_read_count();
   const size_t demand = std::max<size_t>(page.get_row_demand(), full_size_count);
+  const size_t max_read_count =
+      kind == WaveKind::first ? ConcurrentReadLimiter::kMaxReadCount : full_size_count;
   Wave wave{select_.services.concurrent_reads.reserve_reads(
       table_id, std::min({keys.size(), demand, max_read_count}))};
   const size_t read_count = wave.reservation.read_count;
@@ -69,6 +71,10 @@ Task<MultiPartitionSelect::Wave> MultiPartitionSelect::read_wave(std::span<const
           .expected_result_bytes = wave.reservation.bytes_per_read,
           .allows_partial_results = select_.plan.allows_partial_results};
   if (read_count > full_size_count) read.command.byte_limit = kMaxConcurrentReadBytes / read_count;
+  // The size of a cut result understates that of its partition.
+  if (kind == WaveKind::second) {
+    read.expected_result_bytes = std::max<size_t>(read.expected_result_bytes, kDefaultByteLimit);
+  }
   read.keys.reserve(read_count);
   for (const Bytes key : keys.first(read_count)) read.keys.push_back({key, compute_token(key)});
   co_await (select_.is_system_table() || !select_.legacy_keys.empty()
@@ -107,7 +113,7 @@ Task<Result<size_t>> MultiPartitionSelect::consume_wave(Wave& wave,
           if (needs_second_read(wave.read, next)) keys.push_back(key_reads[next].key);
         }
         second_wave = {};
-        second_wave = co_await read_wave(keys, get_full_size_read_count());
+        second_wave = co_await read_wave(keys, WaveKind::second);
         second_index = 0;
       }
       key_read = &second_wave.read.keys[second_index++];
@@ -136,7 +142,7 @@ Task<Result<>> MultiPartitionSelect::read_partitions() {
     keys = {std::ranges::find(keys, select_.paging_state->partition_key) + 1, keys.end()};
   protocol::MissingPartitions missing;
   while (!keys.empty() && !reader_.get_page().is_page_complete()) {
-    Wave wave = co_await read_wave(keys, ConcurrentReadLimiter::kMaxReadCount);
+    Wave wave = co_await read_wave(keys, WaveKind::first);
     CO_ASSIGN_OR_RETURN(const size_t consumed_count, co_await consume_wave(wave, missing));
     keys = keys.subspan(consumed_count);
     // Only here, so that the next page does not read the rest of a wave again.

@@ -23,9 +23,12 @@ class MultiPartitionSelect {
     replication::MultiRead read;
   };
 
+  // A second wave repeats the reads whose results were too large for the first one.
+  enum class WaveKind : uint8_t { first, second };
+
   // Reads the first of `keys`: at least one, and as many as the page and the memory allow. The
   // first key's result is never discarded.
-  Task<Wave> read_wave(std::span<const Bytes> keys, size_t max_read_count);
+  Task<Wave> read_wave(std::span<const Bytes> keys, WaveKind kind);
   Task<> read_each_key(replication::MultiRead& read);
   void record_results(Wave& wave);
   // Whether the result of key `index` was discarded or cut to share the memory of `read`.
