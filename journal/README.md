@@ -49,6 +49,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [A purge time that only elapsed time raises](design/purge-time.md)
 - [Query execution](design/query-execution.md)
 - [Batching cached reads](design/read-batching.md)
+- [Multi-partition reads](design/multi-partition-reads.md)
 - [One state of a partition for a whole page](design/read-views.md)
 - [Repair must not split a batch](design/repair-isolation.md)
 - [Repair protocol](design/repair.md)

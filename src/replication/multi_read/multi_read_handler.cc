@@ -18,7 +18,7 @@ MultiReadHandler::MultiReadHandler(rpc::RpcService& rpc, ReplicaDirectory& direc
 }
 
 // While two nodes differ in their placement, the sender reads its keys one by one.
-Result<std::shared_ptr<const ReplicaMap>> MultiReadHandler::find_replica_map(
+Result<std::shared_ptr<const ReplicaMap>> MultiReadHandler::admit_request(
     const MultiReadRequest& request) {
   const TableId table_id = request.read.command.key.table_id;
   std::shared_ptr<const ReplicaMap> map = directory_.find_replica_map(table_id);
@@ -27,6 +27,11 @@ Result<std::shared_ptr<const ReplicaMap>> MultiReadHandler::find_replica_map(
                       request.versions.placement, table_id);
   }
   RETURN_IF_ERROR(gate_.check_table(table_id, request.versions));
+  // Another replica reads such a key without a repair, which an empty node could not even send.
+  for (const KeyRead& key_read : request.read.keys) {
+    if (local_replica_.can_serve_reads({table_id, key_read.token})) continue;
+    return make_error(ErrorCode::not_ready, "the replica is recovering token {}", key_read.token);
+  }
   return map;
 }
 
@@ -38,7 +43,7 @@ Task<> MultiReadHandler::serve_request(rpc::Responder responder, ByteBuffer payl
       rpc_.admit_call(responder, payload.size() + read.keys.size() * read.expected_result_bytes);
   if (!permit) co_return;
   gate_.follow_sender(responder.get_source(), request->versions);
-  const Result<std::shared_ptr<const ReplicaMap>> map = find_replica_map(*request);
+  const Result<std::shared_ptr<const ReplicaMap>> map = admit_request(*request);
   if (!map) co_return responder.send_error(map.error());
   read.replica_map = map->get();
 

@@ -15,8 +15,9 @@ class MultiReadHandler {
                    const LocalReplica& local_replica, LocalMultiReader& local_reader);
 
  private:
-  // Errors: stale_metadata. not_ready: this core has another placement than the sender.
-  Result<std::shared_ptr<const ReplicaMap>> find_replica_map(const MultiReadRequest& request);
+  // Returns the replica map. Errors: stale_metadata. not_ready: this core has another placement
+  // than the sender, or is recovering a key.
+  Result<std::shared_ptr<const ReplicaMap>> admit_request(const MultiReadRequest& request);
   Task<> serve_request(rpc::Responder responder, ByteBuffer payload);
 
   rpc::RpcService& rpc_;

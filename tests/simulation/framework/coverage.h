@@ -20,10 +20,11 @@ struct CoverageProbe {
   std::optional<FaultKind> fault_kind = {};
 };
 
-inline constexpr std::array<CoverageProbe, 19> kCoverageProbes = {{
+inline constexpr std::array<CoverageProbe, 20> kCoverageProbes = {{
     {"local tracked reads", "widecore_coordinator_reads_total", "tracked_local"},
     {"remote tracked reads", "widecore_coordinator_reads_total", "tracked_remote"},
     {"hedges", "widecore_coordinator_hedges_total"},
+    {"parts of multi-partition reads", "widecore_coordinator_multi_read_parts_total"},
     {"coalesced reads", "widecore_coordinator_coalesced_reads_total"},
     {"datagram reads", "widecore_cql_datagram_requests_total"},
     {"read repairs", "widecore_coordinator_read_repairs_total"},
