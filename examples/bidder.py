@@ -1,4 +1,4 @@
-"""Writes features and looks up the newest value of each, at QUORUM, with scylla-driver.
+"""Writes a user and some ads, and reads them as for a bid, at QUORUM, with scylla-driver.
 
 usage: python bidder.py HOST
 """
@@ -37,3 +37,14 @@ with Cluster([sys.argv[1]], execution_profiles={EXEC_PROFILE_DEFAULT: profile}) 
     session.execute(insert, (42, "interest", 2000, b"cycling"))
     for row in session.execute(lookup, (42,)):
         print(f"{row.feature}: {row.value.decode()}")
+
+    session.execute("CREATE TABLE IF NOT EXISTS example.ads (ad text PRIMARY KEY, topic text)")
+    for ad in (("bikes", "cycling"), ("boats", "sailing")):
+        session.execute("INSERT INTO example.ads (ad, topic) VALUES (%s, %s)", ad)
+    # A bidder with warm connections would allow about 2 ms. The warnings of the response name the
+    # ads that were late.
+    select_ads = session.prepare(
+        "SELECT ad, topic FROM example.ads WHERE ad IN ? USING TIMEOUT 5s ALLOW PARTIAL RESULTS"
+    )
+    for row in session.execute(select_ads, (["bikes", "boats", "kites"],)):
+        print(f"ad {row.ad}: {row.topic}")

@@ -13,6 +13,13 @@ constexpr Duration kSendInterval = 300us;
 constexpr size_t kMaxResponseSize = 256_MiB;
 constexpr Duration kClockRefreshInterval = 5min;
 
+// `body` has passed split_frame_body().
+std::vector<std::string> read_warnings(const protocol::FrameHeader& header, Bytes body) {
+  if ((header.flags & protocol::kWarningFlag) == 0) return {};
+  ByteReader reader(body.substr(header.flags & protocol::kTracingFlag ? sizeof(Uuid) : 0));
+  return protocol::read_string_list(reader);
+}
+
 }  // namespace
 
 PendingRequest::~PendingRequest() {
@@ -228,7 +235,8 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
     };
     if (has_hint(protocol::kBehindPayloadKey)) score_->record_behind_hint(get_cached_time());
     const bool is_partition_hot = has_hint(protocol::kHotKeyPayloadKey);
-    request->complete(Response{header.opcode, ByteBuffer(parts.message), is_partition_hot});
+    request->complete(Response{header.opcode, ByteBuffer(parts.message), is_partition_hot,
+                               read_warnings(header, body)});
   }
   return {};
 }

@@ -19,6 +19,7 @@ struct Response {
   protocol::Opcode opcode = protocol::Opcode::error;
   ByteBuffer message;
   bool is_partition_hot = false;
+  std::vector<std::string> warnings{};
 };
 
 class Connection;

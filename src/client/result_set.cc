@@ -12,8 +12,9 @@ std::vector<Bytes> decode_collection(Value value) {
   return elements;
 }
 
-Result<ResultSet> ResultSet::decode(ByteBuffer message) {
+Result<ResultSet> ResultSet::decode(ByteBuffer message, std::vector<std::string> warnings) {
   ResultSet result;
+  result.warnings_ = std::move(warnings);
   result.message_ = std::move(message);
   ASSIGN_OR_RETURN(result.kind_, protocol::decode_result_kind(result.message_));
   if (result.kind_ != protocol::ResultKind::rows) return result;

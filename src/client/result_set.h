@@ -37,7 +37,7 @@ std::vector<Bytes> decode_collection(Value value);
 class ResultSet {
  public:
   // Takes the body of a RESULT message. Errors: protocol_error.
-  static Result<ResultSet> decode(ByteBuffer message);
+  static Result<ResultSet> decode(ByteBuffer message, std::vector<std::string> warnings = {});
 
   // Gives the rows exactly the `expected` columns, if the message describes other ones.
   // Errors: unprepared: one of them is absent or has an incompatible type.
@@ -52,9 +52,12 @@ class ResultSet {
   }
   // Empty on the last page. Otherwise pass it as RequestOptions::paging_state.
   Bytes get_paging_state() const { return rows_.paging_state; }
+  // Among them are the partitions that ALLOW PARTIAL RESULTS has omitted.
+  std::span<const std::string> get_warnings() const { return warnings_; }
 
  private:
   ByteBuffer message_;
+  std::vector<std::string> warnings_;
   protocol::ResultKind kind_ = protocol::ResultKind::none;
   protocol::RowsResult rows_;
   std::vector<Value> values_;

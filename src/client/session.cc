@@ -218,7 +218,8 @@ Task<Result<ResultSet>> Session::fetch_result(Request request) {
   for (int reroute_count = 0;; ++reroute_count) {
     Result<Response> response = co_await send_request(request);
     if (response) {
-      Result<ResultSet> result = ResultSet::decode(std::move(response->message));
+      Result<ResultSet> result =
+          ResultSet::decode(std::move(response->message), std::move(response->warnings));
       if (result && !result->get_columns().empty() && !request.statements.empty()) {
         CO_RETURN_IF_ERROR(
             result->project_columns(request.statements[0]->get_metadata().result_columns));

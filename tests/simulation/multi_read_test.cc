@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "client/connector.h"
-#include "client/session.h"
+#include "client/lookup.h"
 #include "cluster/cluster_service.h"
 #include "simulation/framework/simulated_cluster.h"
 #include "simulation/framework/statements.h"
@@ -259,6 +259,62 @@ TEST_F(MultiReadTest, PartialResultHasNoPartOfAPartition) {
     outcomes.insert(versions.contains(17));
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(MultiReadTest, ClientLookupHasRowsOrAnErrorForEachKey) {
+  // The session is abandoned with the client process.
+  client::Session& session =
+      *simulation.run_task(client, [&] { return client::Session::connect({.hosts = {"node0"}}); })
+           .value()
+           .release();
+  const auto prepare_lookup = [&](const client::LookupQuery& query) {
+    return simulation.run_task(client, [&] { return client::prepare_lookup(session, query); });
+  };
+  EXPECT_EQ(get_error_code(prepare_lookup({"version", "ks.t", "c", "AND k = 1"})),
+            ErrorCode::invalid_argument);
+  const client::PreparedLookup statement =
+      prepare_lookup({"c, version", "ks.t", "k", "AND c <= ?"}).value();
+  for (const int row : {1, 2}) {
+    ASSERT_OK(
+        execute_query(fmt::format("INSERT INTO ks.t (k, c, version) VALUES (7, {}, 1)", row)));
+  }
+  std::vector<int> numbers = {7};
+  for (int key = kListedCount - 1; key >= 0; --key) numbers.push_back(key);
+  const std::vector<client::IntegerValue<int32_t>> encoded(numbers.begin(), numbers.end());
+  const std::vector<client::Value> keys(encoded.begin(), encoded.end());
+  const client::IntegerValue<int32_t> max_row(1);
+  const client::Value values[] = {max_row};
+  const client::Lookup lookups[] = {{&statement, keys, values},
+                                    {&statement, std::span(keys).first(1), values},
+                                    {&statement, {}, values}};
+  const auto expect_results = [&](const std::function<bool(int)>& is_lost) {
+    const Duration start_time = simulation.get_elapsed_time();
+    const auto results = simulation.run_task(
+        client, [&] { return client::execute_lookups(session, lookups, {.timeout = 50ms}); });
+    EXPECT_LT(simulation.get_elapsed_time() - start_time, 51ms);
+    for (size_t lookup = 0; lookup < std::size(lookups); ++lookup) {
+      ASSERT_EQ(results[lookup].size(), lookups[lookup].keys.size());
+      for (size_t index = 0; index < results[lookup].size(); ++index) {
+        const int key = numbers[index];
+        const Result<client::PartitionRows>& rows = results[lookup][index];
+        ASSERT_EQ(rows.has_value(), !is_lost(key)) << "key " << key;
+        if (!rows) continue;
+        ASSERT_EQ(rows->get_row_count(), key == 7 ? 2 : key < kKeyCount ? 1 : 0) << "key " << key;
+        for (size_t row = 0; row < rows->get_row_count(); ++row) {
+          EXPECT_EQ(client::decode_integer<int32_t>(rows->get_row(row)[0]), row);
+        }
+      }
+    }
+  };
+  expect_results([](int) { return false; });
+  const std::vector<size_t> replicas = list_remote_replicas();
+  for (const size_t index : {0, 1}) cluster.get_machine(replicas[index]).kill_process();
+  simulation.run_for(10s);
+  expect_results([&](int key) {
+    const std::vector<size_t> nodes = list_replicas(key);
+    return std::ranges::count(nodes, replicas[0]) != 0 &&
+           std::ranges::count(nodes, replicas[1]) != 0;
+  });
 }
 
 TEST_F(MultiReadTest, SucceedsThroughoutAJoin) {
