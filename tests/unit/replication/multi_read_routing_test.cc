@@ -49,6 +49,7 @@ TEST(ReplicaCoverTest, SingleKeyGoesToItsPreferredReplica) {
 TEST(ReplicaCoverTest, RepeatedKeysAreSpreadOverTheirReplicas) {
   Random random(1);
   std::vector<CoverKey> keys;
+  keys.reserve(31);
   for (uint32_t index = 0; index < 31; ++index)
     keys.push_back({index, {0, 1, 2}, static_cast<NodeId>(index % 3)});
   std::array<int, 3> part_counts{};
