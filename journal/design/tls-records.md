@@ -45,4 +45,5 @@ The differences understate the work a little, because a busier core batches more
 
 About 200 lines of security-relevant protocol code are now ours. `RecordLayerTest` runs them against OpenSSL's implementation, for each cipher and both roles, and `Tls13ControlRecordTest` against malformed records.
 Java's key updates and a Go client were tried by hand.
-Like OpenSSL, they never update the sending key unasked.
+Unlike OpenSSL 3.0, the record layer updates its sending key after 256 GiB, below the limit that RFC 8446 sets for AES-GCM, because an internode connection can last for months.
+It counts bytes and not records, so that few drivers ever receive an update.

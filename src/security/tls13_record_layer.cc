@@ -55,22 +55,25 @@ struct TrafficKey {
 
   AeadCipher cipher;
   uint64_t next_sequence = 0;
+  uint64_t sent_bytes = 0;
   SecretString secret;
 };
 
 class Tls13RecordLayer final : public RecordLayer {
  public:
   Tls13RecordLayer(const EVP_CIPHER* cipher, const EVP_MD* digest, bool is_server,
-                   Bytes read_secret, Bytes write_secret)
+                   Bytes read_secret, Bytes write_secret, uint64_t max_bytes_per_key)
       : algorithm_(cipher),
         digest_(digest),
         is_server_(is_server),
+        max_bytes_per_key_(max_bytes_per_key),
         read_key_(cipher, digest, read_secret),
         write_key_(cipher, digest, write_secret) {}
 
   Status encrypt_bytes(Bytes plaintext, ByteBuffer& output) override {
     // One update answers any number of requests, so a peer that never reads causes no output.
-    if (std::exchange(is_key_update_requested_, false)) [[unlikely]] {
+    if (std::exchange(is_key_update_requested_, false) ||
+        write_key_.sent_bytes >= max_bytes_per_key_) [[unlikely]] {
       append_record(SSL3_RT_HANDSHAKE, kKeyUpdate, output);
       update_key(write_key_);
     }
@@ -119,6 +122,7 @@ class Tls13RecordLayer final : public RecordLayer {
     output.append(content);
     output.push_back(type);
     write_key_.cipher.encrypt_suffix(write_key_.next_sequence++, header_bytes, output, offset);
+    write_key_.sent_bytes += kRecordHeaderSize + output.size() - offset;
   }
 
   void append_alert(char level, char description, ByteBuffer& output) {
@@ -182,6 +186,7 @@ class Tls13RecordLayer final : public RecordLayer {
   const EVP_CIPHER* const algorithm_;
   const EVP_MD* const digest_;
   const bool is_server_;
+  const uint64_t max_bytes_per_key_;
   bool is_key_update_requested_ = false;
   size_t remaining_ticket_size_ = 0;
   std::string message_prefix_;  // Of a handshake message; at most the size of a KeyUpdate.
@@ -193,10 +198,11 @@ class Tls13RecordLayer final : public RecordLayer {
 
 std::unique_ptr<RecordLayer> make_tls13_record_layer(const EVP_CIPHER* cipher, const EVP_MD* digest,
                                                      bool is_server, Bytes client_secret,
-                                                     Bytes server_secret) {
-  return std::make_unique<Tls13RecordLayer>(cipher, digest, is_server,
-                                            is_server ? client_secret : server_secret,
-                                            is_server ? server_secret : client_secret);
+                                                     Bytes server_secret,
+                                                     uint64_t max_bytes_per_key) {
+  return std::make_unique<Tls13RecordLayer>(
+      cipher, digest, is_server, is_server ? client_secret : server_secret,
+      is_server ? server_secret : client_secret, max_bytes_per_key);
 }
 
 }  // namespace widecore::security

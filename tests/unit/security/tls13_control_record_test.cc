@@ -68,6 +68,30 @@ TEST(Tls13ControlRecordTest, HandshakeMessagesMaySpanRecords) {
   }
 }
 
+TEST(Tls13ControlRecordTest, SendingKeyIsUpdatedAtItsUsageLimit) {
+  const std::string secret(32, 's');
+  const std::string content(1000, 'c');
+  const auto sender = make_tls13_record_layer(EVP_aes_128_gcm(), EVP_sha256(), /*is_server=*/true,
+                                              secret, secret, /*max_bytes_per_key=*/3000);
+  const auto receiver = make_tls13_record_layer(EVP_aes_128_gcm(), EVP_sha256(),
+                                                /*is_server=*/false, secret, secret);
+  std::string record_kinds;  // 'd' for data, and 'u' for a KeyUpdate.
+  for (int count = 0; count < 7; ++count) {
+    ByteBuffer ciphertext;
+    ASSERT_EQ(sender->encrypt_bytes(content, ciphertext), Status::open);
+    for (Bytes records = ciphertext; !records.empty();) {
+      const size_t size = get_record_size(records);
+      ByteBuffer plaintext;
+      ByteBuffer reply;
+      ASSERT_EQ(receiver->decrypt_record(records.substr(0, size), plaintext, reply), Status::open);
+      EXPECT_TRUE(plaintext.empty() || plaintext.view() == content);
+      record_kinds += plaintext.empty() ? 'u' : 'd';
+      records.remove_prefix(size);
+    }
+  }
+  EXPECT_EQ(record_kinds, "dddudddud");
+}
+
 TEST(Tls13ControlRecordTest, InvalidSequencesFailAtTheirLastRecord) {
   const std::vector<std::string> sequences[] = {
       {""},                                // No content type.
