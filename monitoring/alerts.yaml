@@ -52,6 +52,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Core {{ $labels.core }} of {{ $labels.instance }} is overloaded and rejects requests."
+      - alert: WidecoreDiskOverloaded
+        expr: sum by (instance) (rate(widecore_replica_refused_misses_total[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} cannot serve all cache misses, so reads are refused."
       - alert: WidecoreDataDamaged
         expr: sum by (instance) (increase(widecore_lsm_corruptions_total[1h])) > 0
         labels: {severity: critical}

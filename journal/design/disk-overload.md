@@ -59,3 +59,24 @@ A fixed limit of the length failed when it exceeded what the request memory hold
 - A client that keeps more misses waiting on one core than the limit, 64 to 1,024, now gets `Overloaded` where it got back-pressure up to about 2,000 requests.
 - All misses are late while an overload fills the queue: for 1,024 misses and an excess of 600 a second, that is 1.7 s.
 - Writes that are relayed to a frozen core have no such limit, because a bulk load must not be refused.
+
+## A planned stop
+
+A stopping node used to drop all its reads at once, like a crashed one. It now hands its keys over in 256 steps during half of `drain_timeout_ms`,
+so the hot keys of one step are cached elsewhere before the next begins. A core with under 1,000 reads/s skips this.
+
+`DiskOverloadTest.RollingRestartMakesFewReadsLate` restarts three nodes whose shared device is 40% busy, at 25,000 requests/s. The cells count the late reads, with the widecore client and with stock routing.
+The restart has about 80,000 reads without the handover, and 440,000 with it.
+
+| Change | Late reads |
+|---|---|
+| None | 9,317; 3,308 |
+| A draining node is no checker | 8,469; 2,947 |
+| The handover | 316; 976 |
+| Both, which was chosen | 212; 371 |
+| The cache warmer has a full backlog and 16 loads until the node serves | 15,888; 12,029 |
+| All three | 4,621; 5,009 |
+
+The warmer's priority was not adopted. On a disk of its own it had loaded the cache in 0.7 s instead of 3.6 s, but on a shared one it delays the reads of the other nodes.
+A pace that follows the receivers' disks was not built. With a cache of many gigabytes the surge lasts for minutes, so such a node needs a longer `drain_timeout_ms`, or disks that sustain the surge.
+A busy node now takes 5 s longer to stop.

@@ -254,6 +254,21 @@ const PurgeHooks& Coordinator::get_purge_hooks() const {
   return components_->local_replica.get_purge_hooks();
 }
 
+Task<> Coordinator::hand_over_reads(Duration duration) {
+  // Any disk serves this rate of 1,000 reads per second from a cold cache.
+  constexpr Duration kSampleDuration = 100ms;
+  constexpr uint64_t kMinReadCount = 100;
+  const ReplicationMetrics& metrics = components_->metrics;
+  const auto count_reads = [&] {
+    return metrics.local_tracked_reads.get_value() + metrics.digest_reads.get_value() +
+           metrics.replica_reads.get_value();
+  };
+  const uint64_t initial_count = count_reads();
+  co_await sleep_for(kSampleDuration);
+  if (count_reads() - initial_count < kMinReadCount) co_return;
+  co_await components_->local_score.hand_over_reads(duration);
+}
+
 void Coordinator::set_miss_limit_function(std::function<size_t()> function) {
   components_->miss_queue.set_limit_function(std::move(function));
 }

@@ -99,6 +99,8 @@ class Coordinator {
   void set_purge_hooks(const PurgeHooks& hooks);
   const RecoveryHooks& get_recovery_hooks() const;
   const PurgeHooks& get_purge_hooks() const;
+  // See LocalScore::hand_over_reads(). A core that serves few reads returns at once.
+  Task<> hand_over_reads(Duration duration);
   // `function` returns how many cache misses may wait for the disk before the core sheds them.
   void set_miss_limit_function(std::function<size_t()> function);
 

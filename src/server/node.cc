@@ -552,6 +552,9 @@ Task<> Node::drain() {
   }
   log_info("draining");
   state_ = NodeState::draining;
+  co_await run_on_all_cores([&, duration = configuration_.drain_timeout_ms / 2] {
+    return get_services().coordinator->hand_over_reads(duration);
+  });
   co_await drain_requests();
   co_await get_services().recovery->prepare_stop();
   co_await get_services().cluster->announce_liveness(cluster::Liveness::down);

@@ -91,6 +91,24 @@ TEST_P(DiskOverloadTest, ShortStallsAddFewDiskReads) {
   expect_recovery();
 }
 
+// The device is 40% busy, and could not serve the reads of a whole node from cold caches.
+TEST_P(DiskOverloadTest, RollingRestartMakesFewReadsLate) {
+  requests_per_second /= 4;
+  device_->operations_per_second = demand_per_second_ / 4 / 0.4;
+  run_period(500ms);
+  current = {};
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    cluster.terminate_node(node);
+    ASSERT_TRUE(
+        simulation.run_until([&] { return !cluster.get_machine(node).is_running(); }, 1min));
+    cluster.start_node(node);
+    ASSERT_TRUE(simulation.run_until(
+        [&] { return cluster.has_recovered(node) && cluster.is_up_everywhere(node); }, 1min));
+  }
+  EXPECT_LT(current.get_late_share(), 0.005);
+  EXPECT_EQ(current.failure_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Routings, DiskOverloadTest, testing::Bool());
 
 class BoundedConcurrencyTest : public LookupFixture {

@@ -89,7 +89,8 @@ class LocalReplica final : private storage::WriteListener {
   void mark_isolated() { rejoining_until_ = get_cached_time() + 2s; }
   // If false, this core coordinates all its reads.
   bool may_be_stale() const {
-    return score_.get_read_ramp().excludes_any_key(get_cached_time()) || is_rejoining();
+    return score_.get_read_ramp().excludes_any_key(get_cached_time()) || is_rejoining() ||
+           score_.is_handing_over();
   }
 
  private:

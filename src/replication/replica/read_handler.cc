@@ -57,6 +57,11 @@ void ReadHandler::handle_read(const rpc::Responder& responder, Bytes payload) {
     if (request.mode == ReadMode::tracked_data && local_replica_.is_behind()) {
       return responder.send_error({ErrorCode::not_ready, "the replica is catching up"});
     }
+    // After an answer without data, it reads its own storage only for this key.
+    if (request.mode == ReadMode::tracked_data &&
+        local_replica_.get_score().is_handed_over(key.token)) {
+      return responder.send_response([](ByteBuffer&) {});
+    }
     metrics_.replica_reads.increment();
     if (request.mode != ReadMode::after_sync && request.snapshot.id == 0 &&
         local_replica_.try_read_cached(request.command, cached_result_)) {

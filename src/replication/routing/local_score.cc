@@ -45,6 +45,14 @@ void LocalScore::record_lag() {
   read_ramp_.record_avoidance(get_cached_time(), get_cached_time() + kLagAvoidance);
 }
 
+Task<> LocalScore::hand_over_reads(Duration duration) {
+  const MonotonicTime start_time = get_monotonic_time();
+  while (handover_step_ < kHandoverStepCount) {
+    ++handover_step_;
+    co_await sleep_until(start_time + duration * handover_step_ / kHandoverStepCount);
+  }
+}
+
 LocalScore::DiskDelays LocalScore::estimate_local_delays() const {
   const MonotonicTime now = get_cached_time();
   return {disk_.reads.estimate_latency(now),

@@ -35,6 +35,15 @@ class LocalScore {
            LatencyTracker::kColdFactor * miss_queue_.get_longest_wait(now);
   }
 
+  // Before a planned stop: moves the reads to other replicas, one part of the keys after another,
+  // so that their caches warm up without a surge of disk reads. It is not undone.
+  Task<> hand_over_reads(Duration duration);
+  bool is_handing_over() const { return handover_step_ != 0; }
+  // The low bits of a token are independent of its replicas and core.
+  bool is_handed_over(Token token) const {
+    return (token & (kHandoverStepCount - 1)) < handover_step_;
+  }
+
   // Call while this core lacks many writes.
   void record_lag();
   // Call when a request starts to use the disk, or has waited for it.
@@ -44,6 +53,8 @@ class LocalScore {
   }
 
  private:
+  static constexpr int kHandoverStepCount = 256;
+
   // What the disk adds to the latency of a read.
   struct DiskDelays {
     Duration miss{};
@@ -68,6 +79,7 @@ class LocalScore {
   DiskDelays limits_;
   MonotonicTime limits_expiry_time_;
   bool is_comparing_ = false;
+  int handover_step_ = 0;
   Counter& slow_comparisons_ =
       register_counter("widecore_replica_slow_disk_comparisons_total",
                        "Comparisons in which the core's disk was much slower than its peers'.");

@@ -208,6 +208,9 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
       target.is_behind = node_lags_[node_id].is_behind;
       target.is_far_behind = node_lags_[node_id].is_far_behind;
     }
+    // A draining node is still connected, but unverified, so it could confirm no check.
+    target.is_behind |= operation == Operation::read && !target.replica->is_local() &&
+                        !cluster_.is_node_up(node_id);
     target.is_in_local_datacenter = metadata.is_in_local_datacenter(node_id);
     target.group = find_group(metadata, settings, scope, node_id);
     if (!is_joint) target.is_preferred = plan.quorum.add_member(target.group, target.is_live);
