@@ -76,7 +76,7 @@ class MultiReadTest : public testing::Test {
     ASSIGN_OR_RETURN(
         const client::ResultSet rows,
         execute_query(fmt::format("SELECT k, version FROM ks.t WHERE k IN ({}) {}",
-                                  fmt::join(std::views::iota(0, kListedCount), ", "), clauses)));
+                                  fmt::join(std::views::iota(0, listed_count), ", "), clauses)));
     EXPECT_THAT(rows.get_paging_state(), IsEmpty());
     Versions versions;
     for (size_t index = 0; index < rows.get_row_count(); ++index) {
@@ -121,8 +121,6 @@ class MultiReadTest : public testing::Test {
     }
   }
 
-  static constexpr int kListedCount = kKeyCount + 10;
-
   Simulation simulation{1};
   const Settings settings{.core_counts = {2, 2, 1, 3, 2, 1, 2},
                           .replication_factor = 3,
@@ -133,6 +131,7 @@ class MultiReadTest : public testing::Test {
   SimulatedCluster cluster{simulation, settings};
   SimulatedMachine& client = cluster.get_client_machine();
   std::shared_ptr<client::Connection> connection;
+  int listed_count = kKeyCount + 10;
   Duration last_latency{};
   size_t last_row_count = 0;
 };
@@ -145,7 +144,7 @@ TEST_F(MultiReadTest, ReadsEachKeyOnceThroughFewNodes) {
   // Any four of the six other nodes hold all keys.
   EXPECT_THAT(sum_metric(kParts) - part_count, testing::AllOf(testing::Ge(1), testing::Le(4)));
   EXPECT_EQ(sum_metric(kSingleKeys), single_key_count);
-  EXPECT_EQ(sum_metric(kReads) - read_count, kListedCount);
+  EXPECT_EQ(sum_metric(kReads) - read_count, listed_count);
 }
 
 TEST_F(MultiReadTest, FrozenNodeDelaysOnlyTheFirstReads) {
@@ -191,10 +190,11 @@ TEST_F(MultiReadTest, KeyWithoutAQuorumFailsTheQuery) {
 }
 
 TEST_F(MultiReadTest, ShortTimeoutGivesOnePageOrATimeout) {
+  listed_count = 600;  // Three waves, between which a page could end.
   set_network_delay(500us);
   int timeout_count = 0;
   int success_count = 0;
-  for (Duration timeout = 500us; timeout < 10ms; timeout += 250us) {
+  for (Duration timeout = 500us; timeout < 40ms; timeout += 500us) {
     const Result<Versions> versions =
         select_all_keys(fmt::format("USING TIMEOUT {}us", timeout / 1us));
     EXPECT_LT(last_latency, timeout + 500us);
@@ -223,7 +223,7 @@ TEST_F(MultiReadTest, OnlyUnexpectedlyLargePartitionsAreReadAgain) {
   const double read_count = sum_metric(kReads);
   EXPECT_EQ(select_all_keys().value(), make_versions(1));
   EXPECT_EQ(last_row_count, kKeyCount + 20);
-  EXPECT_EQ(sum_metric(kReads) - read_count, kListedCount + 2);
+  EXPECT_EQ(sum_metric(kReads) - read_count, listed_count + 2);
 }
 
 TEST_F(MultiReadTest, PartialResultHasAllKeysWithAQuorumWithinTheTimeout) {
@@ -279,7 +279,7 @@ TEST_F(MultiReadTest, ClientLookupHasRowsOrAnErrorForEachKey) {
         execute_query(fmt::format("INSERT INTO ks.t (k, c, version) VALUES (7, {}, 1)", row)));
   }
   std::vector<int> numbers = {7};
-  for (int key = kListedCount - 1; key >= 0; --key) numbers.push_back(key);
+  for (int key = listed_count - 1; key >= 0; --key) numbers.push_back(key);
   const std::vector<client::IntegerValue<int32_t>> encoded(numbers.begin(), numbers.end());
   const std::vector<client::Value> keys(encoded.begin(), encoded.end());
   const client::IntegerValue<int32_t> max_row(1);
