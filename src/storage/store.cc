@@ -408,6 +408,8 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
 
 bool Store::owns_token(Token token) const { return components_.owns_token(token); }
 
+uint32_t Store::get_ignore_msb() const { return components_.options.ignore_msb; }
+
 size_t Store::get_max_record_size() const { return components_.log.get_max_record_size(); }
 
 Result<LogSequence> Store::submit_write(const Mutation& mutation, Bytes origin,

@@ -57,6 +57,8 @@ class Store {
   static Task<Result<std::unique_ptr<Store>>> open(StoreOptions options);
 
   bool owns_token(Token token) const;
+  // The parameter of get_owning_core().
+  uint32_t get_ignore_msb() const;
   // A mutation and its origin whose encoded size exceeds this delay all writes while a log segment
   // is created for them.
   size_t get_max_record_size() const;

@@ -103,6 +103,29 @@ Task<std::vector<SizeEstimate>> estimate_sizes(Store& store, TableId table_id,
   co_return estimates;
 }
 
+// The first file of each run stands for the others.
+StoredVolume estimate_volume(Store& store, TableId table_id, TokenSpan span) {
+  const TableSnapshot snapshot = store.get_tree().get_snapshot(table_id);
+  StoredVolume volume;
+  for (const auto& run : snapshot->runs) {
+    const std::span<const RunFile> files = run->get_files_from(span.first);
+    double bytes = 0;
+    for (const RunFile& file : files) {
+      if (file.span.first > span.last) break;
+      const TokenSpan part = file.span.intersect_with(span);
+      bytes += part == file.span ? static_cast<double>(file.size_bytes)
+                                 : estimate_bytes(file.sstable->get_index(), part);
+    }
+    if (bytes == 0) continue;
+    const SSTableIndex& sample = files.front().sstable->get_index();
+    const double scale = bytes / static_cast<double>(sample.data_size);
+    volume.uncompressed_bytes += scale * static_cast<double>(sample.get_uncompressed_size());
+    volume.partition_count += scale * estimate_token_count(sample.filter);
+    volume.row_count += scale * static_cast<double>(sample.row_count);
+  }
+  return volume;
+}
+
 void keep_largest_partitions(std::vector<PartitionSize>& partitions) {
   std::ranges::sort(partitions, std::greater());
   partitions.erase(std::ranges::unique(partitions).begin(), partitions.end());

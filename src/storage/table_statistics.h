@@ -16,6 +16,13 @@ struct SizeEstimate {
   double partition_count = 0;
 };
 
+// The contents of SSTables. A row or partition counts once for each run that has it.
+struct StoredVolume {
+  double uncompressed_bytes = 0;
+  double partition_count = 0;
+  double row_count = 0;  // Omits the files before format version 4.
+};
+
 struct PartitionSize {
   uint64_t bytes = 0;
   Token token = 0;
@@ -26,6 +33,9 @@ struct PartitionSize {
 // Returns an estimate for each of `spans`.
 Task<std::vector<SizeEstimate>> estimate_sizes(Store& store, TableId table_id,
                                                std::span<const TokenSpan> spans);
+
+// Rougher than estimate_sizes(), and fast enough for each page of a scan.
+StoredVolume estimate_volume(Store& store, TableId table_id, TokenSpan span);
 
 // Returns the partitions of about 1 MiB and more, after keep_largest_partitions().
 Task<std::vector<PartitionSize>> list_largest_partitions(Store& store, TableId table_id);

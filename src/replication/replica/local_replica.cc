@@ -1,17 +1,10 @@
 #include "replication/replica/local_replica.h"
 
 #include "model/partition_format.h"
-#include "replication/replica/scan_merge.h"
+#include "replication/replica/node_scan.h"
 
 namespace widecore::replication {
 namespace {
-
-// Tokens are spread evenly over cores, so each reads its share of `limit` and a margin. A core that
-// stops early only shortens the page.
-uint32_t get_core_limit(uint32_t limit, uint32_t min_limit) {
-  const uint64_t share = uint64_t{limit} * 5 / 4 / get_core_count() + min_limit;
-  return static_cast<uint32_t>(std::min<uint64_t>(limit, share));
-}
 
 template <typename T>
 Task<Result<T>> refuse_request() {
@@ -171,26 +164,12 @@ Task<Result<ScanResult>> LocalReplica::execute_scan(ScanRequest request,
   if (gate_.is_behind(request.versions)) co_await gate_.wait_for_sender(request.versions);
   const Semaphore::Permit scan_slot = co_await scan_slots_.acquire();
 
-  ScanRequest core_request = request;
-  core_request.row_limit = get_core_limit(request.row_limit, 16);
-  core_request.byte_limit = get_core_limit(request.byte_limit, 16_KiB);
-  std::vector<Result<ScanResult>> outcomes = co_await run_on_all_cores(
-      [&] { return replicas_by_core_[get_core_id()]->scan_store(core_request); });
-  std::vector<ScanResult> core_results;
-  for (Result<ScanResult>& outcome : outcomes) {
-    CO_ASSIGN_OR_RETURN(core_results.emplace_back(), std::move(outcome));
-  }
-
-  ScanPage page(request);
-  ScanMerger merger(std::move(core_results));
-  for (ScanMerger::Versions versions; !page.is_full() && merger.read_next(versions);) {
-    page.append_partition(std::move(*versions.front()));
-    co_await yield_if_needed();
-  }
-  co_return page.finish(merger.has_more());
+  co_return co_await scan_node(store_, request, [&](const ScanCommand& step) {
+    return replicas_by_core_[get_core_id()]->scan_store({step, request.versions});
+  });
 }
 
-Task<Result<ScanResult>> LocalReplica::scan_store(const ScanRequest& request) {
+Task<Result<ScanResult>> LocalReplica::scan_store(ScanRequest request) {
   const auto check_range = [&] {
     return check_readable(request.table_id, request.first_token, request.last_token,
                           request.versions);

@@ -109,7 +109,7 @@ class LocalReplica final : private storage::WriteListener {
                                         Semaphore::Permit permit);
   Task<Result<ScanResult>> execute_scan(ScanRequest request, ByteBuffer request_bytes,
                                         Semaphore::Permit permit);
-  Task<Result<ScanResult>> scan_store(const ScanRequest& request);
+  Task<Result<ScanResult>> scan_store(ScanRequest request);
 
   storage::Store& store_;
   ReplicaDirectory& directory_;

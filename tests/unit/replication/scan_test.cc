@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "runtime/cross_core.h"
 #include "unit/replication/replica_cluster.h"
 
 namespace widecore::replication {
@@ -32,6 +33,14 @@ TableRows scan_table(ReplicaCluster& cluster, size_t node, ScanCommand command) 
     command.first_token = page.partitions.back().token;
     command.after_key = after_key;
   }
+}
+
+void flush_node(ReplicaCluster& cluster, size_t node) {
+  cluster.simulation.run_task(cluster.get_machine(node), [&] {
+    return run_on_all_cores([&]() -> Task<> {
+      EXPECT_TRUE(co_await cluster.get_node(node).stores[get_core_id()]->flush_memtables());
+    });
+  });
 }
 
 class ScanTest : public testing::Test {
@@ -92,6 +101,86 @@ TEST_F(ScanTest, CompletesWithPausedReplicaInShortPages) {
   cluster.get_machine(3).pause_process();
   const ScanCommand command{.table_id = kTableId, .now = kNow};
   EXPECT_EQ(scan_table(cluster, 0, command), compute_expected_rows(command));
+}
+
+// Stored data gives the estimates by which a node divides a page into steps.
+TEST_F(ScanTest, RandomScansOfFlushedDataMatchModel) {
+  for (int iteration = 0; iteration < 30; ++iteration) {
+    write_divergent_partitions(20);
+    flush_node(cluster, iteration % 5);
+    ByteBuffer ranges;
+    const ScanCommand command{.table_id = kTableId,
+                              .slice = draw_slice(random, ranges),
+                              .row_limit = 1U << random.draw_between(0, 12),
+                              .byte_limit = 1U << random.draw_between(6, 16),
+                              .now = kNow};
+    ASSERT_EQ(scan_table(cluster, random.draw_below(5), command), compute_expected_rows(command))
+        << "iteration=" << iteration;
+  }
+}
+
+class ManyCoreScanTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kCoreCount = 16;
+  static constexpr int kPartitionCount = 1200;
+  static constexpr size_t kValueSize = 5000;
+
+  ManyCoreScanTest() {
+    Random random(1);
+    for (int index = 0; index < kPartitionCount; ++index) {
+      const std::string key = fmt::format("key{}", index);
+      std::string value(kValueSize, 0);
+      for (char& byte : value) byte = static_cast<char>(random());
+      cluster.write_to_store(0, key, make_row_write(1, 1, 10, value));
+      tokens.push_back(compute_token(key));
+    }
+    std::ranges::sort(tokens);
+    flush_node(cluster, 0);
+    cluster.simulation.run_for(10s);
+  }
+
+  std::vector<Token> scan_tokens(ScanCommand command) {
+    std::vector<Token> scanned_tokens;
+    std::string after_key;
+    while (true) {
+      const ScanResult page = cluster.scan_page(0, command).value();
+      for (const ScannedPartition& partition : page.partitions) {
+        if (!partition.key.empty()) scanned_tokens.push_back(partition.token);
+      }
+      if (!page.has_more) return scanned_tokens;
+      command.first_token = page.partitions.back().token;
+      command.after_key = after_key = page.partitions.back().key;
+    }
+  }
+
+  ReplicaCluster cluster{{{kCoreCount}}, {.replication_factor = 1}};
+  std::vector<Token> tokens;
+};
+
+TEST_F(ManyCoreScanTest, ReadsEachBlockAboutOnce) {
+  const auto get_read_bytes = [&] {
+    return cluster.read_metric(0, "widecore_sstable_background_read_bytes_total");
+  };
+  const double initial_bytes = get_read_bytes();
+  EXPECT_EQ(scan_tokens({.table_id = kTableId, .byte_limit = 128_KiB, .now = kNow}), tokens);
+  const double amplification = (get_read_bytes() - initial_bytes) / (kPartitionCount * kValueSize);
+  EXPECT_GE(amplification, 1);
+  EXPECT_LT(amplification, 1.5);
+}
+
+// Such a range belongs to some of the cores, which may wrap from the last to the first.
+TEST_F(ManyCoreScanTest, RangesOfAboutOneStripeReachTheOwningCore) {
+  const Token stripe_width = Token{1} << (64 - cluster.get_node(0).stores[0]->get_ignore_msb());
+  Random random(2);
+  for (const Token token : tokens) {
+    const ScanCommand command{.table_id = kTableId,
+                              .first_token = token - random.draw_between(0, stripe_width),
+                              .last_token = token + random.draw_between(0, stripe_width / 2),
+                              .now = kNow};
+    const std::vector<Token> expected(std::ranges::lower_bound(tokens, command.first_token),
+                                      std::ranges::upper_bound(tokens, command.last_token));
+    ASSERT_EQ(scan_tokens(command), expected);
+  }
 }
 
 struct DroppedColumnHooks : PurgeHooks {
