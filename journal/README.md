@@ -57,6 +57,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Which replica reads: relative scores](design/replica-score.md)
 - [Completeness of a restore, and incremental snapshots](design/restore.md)
 - [Runtime: scheduler, polling and memory](design/runtime.md)
+- [A scan on a node with many cores](design/scan-steps.md)
 - [Stalls during schema changes](design/schema-change-stalls.md)
 - [Authentication and TLS](design/security.md)
 - [Cost that followed the stored size](design/size-limits.md)
@@ -65,6 +66,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [SSTable compression](design/sstable-compression.md)
 - [SSTable layout: block size, compression, files and the manifest](design/sstable-layout.md)
 - [Statement ids and schema changes](design/statement-ids.md)
+- [The storage engine's CPU time in the main job](design/storage-cpu.md)
 - [Layout of the memtables and the row cache](design/storage-memory-layout.md)
 - [Streaming](design/streaming.md)
 - [Strict verification of a restarted disk](design/strict-disk-verification.md)
