@@ -119,8 +119,13 @@ def test_data_and_snapshots_open_after_a_stop_of_all_nodes(version: str, tmp_pat
         session.set_keyspace("ks")
         assert find_wrong_keys(session, range(200)) == [1, 2]
         session.execute("TRUNCATE records")
+        # A snapshot of 0.1.0 records no time, so it may lack any purged deletion.
+        flags = ["--allow-purged-deletions"] if version == "0.1.0" else []
         for node in cluster.nodes:
-            node.run_admin_command("restore", "--name=backup")
+            if flags:
+                with pytest.raises(AssertionError, match="nothing was restored"):
+                    node.run_admin_command("restore", "--name=backup")
+            node.run_admin_command("restore", "--name=backup", *flags)
         assert find_wrong_keys(session, range(101)) == [1, 100]
 
 
