@@ -409,11 +409,15 @@ TEST_F(PurgeBetweenSnapshotsTest, KnownIssueRestoreIntoTheLiveTableIsRefusedUnde
   run_on_all_nodes("snapshot", {{"name", "backup"}});
   ASSERT_EQ(get_command_error(0, "restore", {{"name", "backup"}}), "");
   purge_row();
+  // Without the hold, the grace period and the rise of the floor would have ended by then.
+  simulation_.run_for(60s);
+  run_on_all_nodes("compact");
   const std::string error = get_command_error(1, "restore", {{"name", "backup"}});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may have purged deletions");
   for (const size_t index : {1, 2}) {
     ASSERT_OK(
         run_command(index, "restore", {{"name", "backup"}, {"allow_purged_deletions", "true"}}));
+    EXPECT_THAT(select_rows(kSelectAll), IsEmpty()) << "the hold has not kept the tombstone";
     purge_row();
   }
   EXPECT_EQ(get_command_error(0, "check-restore"), "");
