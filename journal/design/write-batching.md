@@ -42,6 +42,13 @@ Two clusters of 6 x 1 cores ran side by side on a quiet machine, at 20,000 opera
 The single pairs are within or near the noise. Change 3 was therefore repeated on a busy machine, with two clusters on the same CPUs, as the samples of these layers divided by those of the kernel.
 It gave 0.95, 0.97, 0.86, 0.87 and 0.85 times the base. That machine was overloaded, and both versions had errors in most of those runs. Change 4 was not timed by itself.
 
+## A pause that looked like a slow disk
+
+Change 3 made `DiskOverloadTest.ShortStallsAddFewDiskReads` fail with stock routing. The guess that it had caused the failure was wrong: without it, four of five seeds failed too, with 413 to 2,536 failed reads.
+After a pause of 5 ms, a core took the latency of its disk reads in flight for a slow disk, and moved its misses to cold caches. Neither more hedge budget nor a longer wait before a
+peer counts as slow changed anything. A disk is now avoided only once it has been suspect for 5 ms. Four seeds of four then had no failed read, and 7 to 10% late ones instead of 11 to 15%.
+Waiting 10 or 20 ms gave the same figures. A disk that really is slow is avoided up to 5 ms later than before.
+
 ## What did not help
 
 - **Code layout.** Splitting functions into hot and cold parts at link time puts the hot code into 470 KB. It gave -0.6 and -0.4 us in total, but +0.3 and +1.1 us in the process. With the code also copied to huge

@@ -12,6 +12,8 @@ constexpr int kSyncWaitInterval = 4;
 constexpr size_t kMaxComparedPeerCount = 4;
 constexpr Duration kMaxComparisonInterval = 10ms;
 constexpr Duration kLimitsLifetime = 100ms;
+// After a pause of the process, the requests that were in flight make its disk look slow.
+constexpr Duration kMinSuspectDuration = 5ms;
 
 struct DiskLatencyResponse {
   Duration cold_read{};
@@ -69,6 +71,7 @@ bool LocalScore::is_disk_suspect() const {
 
 Task<> LocalScore::compare_disks() {
   if (std::exchange(is_comparing_, true)) co_return;
+  const MonotonicTime earliest_avoidance_time = get_cached_time() + kMinSuspectDuration;
   while (is_disk_suspect()) {
     const DiskDelays before = estimate_local_delays();
     // A later response could not show a peer to be faster.
@@ -81,7 +84,7 @@ Task<> LocalScore::compare_disks() {
     const MonotonicTime now = get_cached_time();
     // Returns the delay at which the disks are compared again.
     const auto apply_limit = [&](Duration delay, Duration limit, ReadRamp& ramp) {
-      if (delay >= std::max(limit, kMinSlowLatency)) {
+      if (delay >= std::max(limit, kMinSlowLatency) && now >= earliest_avoidance_time) {
         slow_comparisons_.increment();
         ramp.record_avoidance(now - delay, deadline + 2 * interval);
       }
