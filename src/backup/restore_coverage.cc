@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "model/quorum_rule.h"
 #include "runtime/scheduler.h"
 #include "runtime/unix_time.h"
 
@@ -90,8 +91,7 @@ State assess_range(const std::vector<Holder>& holders) {
     const size_t intact_count = std::ranges::count_if(holders, [&](const Holder& holder) {
       return holder.origin->is_intact && std::ranges::count(replicas, holder.origin->node_id) != 0;
     });
-    const size_t majority = replicas.size() / 2 + 1;
-    if (intact_count + majority <= replicas.size()) continue;
+    if (!intersects_every_quorum(intact_count, replicas.size())) continue;
     state = std::max(state, intact_count == replicas.size() ? State::complete : State::quorum);
   }
   return state;

@@ -6,6 +6,7 @@
 #include "cluster/metadata_log/quorum_recovery.h"
 #include "cluster/metadata_log/voter_policy.h"
 #include "model/features.h"
+#include "model/quorum_rule.h"
 #include "runtime/metrics.h"
 #include "runtime/position_file.h"
 
@@ -261,7 +262,7 @@ Task<Result<>> ClusterController::recover_metadata_quorum(std::set<NodeId> lost_
   const size_t live_voter_count = std::ranges::count_if(
       get_consensus_status().voters,
       [this](NodeId voter) { return member_->failure_detector.is_node_up(voter); });
-  if (live_voter_count > member_->replica.get_state().voters.size() / 2 &&
+  if (is_quorum(live_voter_count, member_->replica.get_state().voters.size()) &&
       co_await member_->log_client.catch_up_with_log()) {
     co_return make_error(ErrorCode::invalid_argument, "the metadata log has a quorum");
   }

@@ -1,6 +1,7 @@
 #include "cli/bench/load_generator.h"
 
 #include "cli/bench/server_metrics.h"
+#include "model/quorum_rule.h"
 #include "runtime/cross_core.h"
 #include "runtime/metrics.h"
 #include "runtime/unix_time.h"
@@ -15,7 +16,7 @@ constexpr uint64_t kUnknownUserCount = uint64_t{1} << 40;
 
 // A read sees earlier writes only if their replica sets must overlap.
 Freshness determine_freshness(const BenchOptions& options) {
-  uint32_t replica_count = options.replication_factor / 2 + 1;
+  size_t replica_count = get_quorum_size(options.replication_factor);
   switch (options.consistency) {
     case ConsistencyLevel::one:
     case ConsistencyLevel::local_one:
@@ -28,7 +29,8 @@ Freshness determine_freshness(const BenchOptions& options) {
     default:
       break;
   }
-  const bool overlaps = 2 * replica_count > options.replication_factor;
+  const bool overlaps =
+      do_quorums_intersect(replica_count, replica_count, options.replication_factor);
   return {.includes_loaded_rows = overlaps && options.has_loaded_rows,
           .includes_acknowledged_writes = overlaps,
           .write_timeout = std::chrono::milliseconds(options.timeout_ms)};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/assert.h"
+#include "model/quorum_rule.h"
 
 namespace widecore::cluster {
 
@@ -78,7 +79,8 @@ bool ClockEstimator::has_unverified_peer_at(Duration local_offset) const {
 }
 
 bool ClockEstimator::can_be_outvoted(Duration local_offset, size_t new_peer_count) const {
-  return 2 * count_agreeing_clocks(local_offset) < 1 + peers_.size() + new_peer_count;
+  return !intersects_every_quorum(count_agreeing_clocks(local_offset),
+                                  1 + peers_.size() + new_peer_count);
 }
 
 bool ClockEstimator::agrees_with(const Peer& peer, Duration local_offset) const {
@@ -94,7 +96,7 @@ size_t ClockEstimator::count_agreeing_clocks(Duration local_offset) const {
 
 // Nodes that start together behind a partition may share a wrong time server.
 bool ClockEstimator::can_verify_clock(Duration local_offset) const {
-  return 2 * count_agreeing_clocks(local_offset) > member_count_ ||
+  return is_quorum(count_agreeing_clocks(local_offset), member_count_) ||
          std::ranges::any_of(peers_ | std::views::values, [&](const Peer& peer) {
            return agrees_with(peer, local_offset) && peer.sample.is_verified;
          });

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "model/quorum_rule.h"
 #include "runtime/metrics.h"
 #include "runtime/unix_time.h"
 
@@ -141,7 +142,7 @@ Task<bool> FailureDetector::wait_for_saved_schema(uint64_t change_count, Monoton
     const NodeInfo* node = state.topology->find_node_by_incarnation(voter);
     return node != nullptr && has_schema(node->id, change_count);
   };
-  while (2 * std::ranges::count_if(state.voters, has_saved) <= std::ssize(state.voters)) {
+  while (!is_quorum(std::ranges::count_if(state.voters, has_saved), state.voters.size())) {
     if (!co_await status_changed_.wait_until(deadline)) co_return false;
   }
   co_return true;

@@ -1,21 +1,19 @@
 #include "cluster/membership/reachability.h"
 
 #include "cluster/cluster_service.h"
+#include "model/quorum_rule.h"
 
 namespace widecore::cluster {
-namespace {
 
-// Returns the number of participants that are up, minus the number of those that are down.
-int count_surplus_up_nodes(const ClusterService& cluster) {
-  int surplus = 0;
+bool is_in_majority(const ClusterService& cluster) {
+  size_t participant_count = 0;
+  size_t up_count = 0;
   for (const NodeInfo& node : cluster.get_metadata()->get_nodes()) {
-    if (node.is_participant()) surplus += cluster.is_node_up(node.id) ? 1 : -1;
+    if (!node.is_participant()) continue;
+    ++participant_count;
+    up_count += cluster.is_node_up(node.id);
   }
-  return surplus;
+  return is_quorum(up_count, participant_count);
 }
-
-}  // namespace
-
-bool is_in_majority(const ClusterService& cluster) { return count_surplus_up_nodes(cluster) > 0; }
 
 }  // namespace widecore::cluster

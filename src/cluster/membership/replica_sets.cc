@@ -1,5 +1,7 @@
 #include "cluster/membership/replica_sets.h"
 
+#include "model/quorum_rule.h"
+
 namespace widecore::cluster {
 
 Task<ReplicaSets> list_replica_sets(const MetadataState& state, NodeId node) {
@@ -26,7 +28,7 @@ std::set<NodeId> list_unfenced_quorum_peers(const Topology& topology,
                                             const std::set<NodeId>& fenced_nodes) {
   std::set<NodeId> peers;
   const auto add_unfenced_majority = [&](std::set<NodeId> replicas) {
-    const size_t majority = replicas.size() / 2 + 1;
+    const size_t majority = get_quorum_size(replicas.size());
     std::erase_if(replicas, [&](NodeId id) {
       return id == node || fenced_nodes.contains(id) || !topology.nodes[id].is_participant();
     });

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "model/quorum_rule.h"
+
 namespace widecore::cluster {
 namespace {
 
@@ -34,11 +36,11 @@ std::array<std::vector<NodeId>, 2> list_quorum_groups(const Topology& topology,
 
 // Whether the replicas that take part intersect every quorum of the datacenter of `suspended`. The
 // metadata log applies this rule, so it cannot change; proposers add intersects_quorums_of().
-bool intersects_every_quorum(const Topology& topology, const ReplicaMap& placement, Token token,
-                             const NodeInfo& suspended) {
+bool has_enough_active_replicas(const Topology& topology, const ReplicaMap& placement, Token token,
+                                const NodeInfo& suspended) {
   const std::vector<NodeId> replicas = list_nearby_replicas(topology, placement, token, suspended);
   const auto is_active = [&](NodeId id) { return topology.is_active(id); };
-  return 2 * std::ranges::count_if(replicas, is_active) >= std::ssize(replicas);
+  return intersects_every_quorum(std::ranges::count_if(replicas, is_active), replicas.size());
 }
 
 constexpr std::string_view kTooFewReplicas = "too few other replicas of a moving range are up";
@@ -60,7 +62,7 @@ bool reaches_quorum_without(const Topology& topology, const ReplicaMap& placemen
       list_quorum_groups(topology, *placement.get_next_placement(), token, suspended),
       [&](const std::vector<NodeId>& current, const std::vector<NodeId>& next) {
         return (!is_gaining && next.size() >= current.size()) ||
-               2 * std::ranges::count_if(next, is_active) > std::ssize(next);
+               is_quorum(std::ranges::count_if(next, is_active), next.size());
       });
 }
 
@@ -77,8 +79,8 @@ std::string_view find_reason_to_wait(const Topology& topology, const ReplicaMap&
       placement.get_settings().get_datacenter_factor(node.datacenter)) {
     return "it must copy from the replicas that give up a range";
   }
-  if (!intersects_every_quorum(topology, placement, token, node) ||
-      !intersects_every_quorum(topology, next_placement, token, node)) {
+  if (!has_enough_active_replicas(topology, placement, token, node) ||
+      !has_enough_active_replicas(topology, next_placement, token, node)) {
     return kTooFewReplicas;
   }
   return {};
@@ -111,8 +113,8 @@ bool intersects_quorums_of(const Topology& topology, const ReplicaMap& placement
   };
   return std::ranges::all_of(list_quorum_groups(topology, placement, token, absent),
                              [&](const std::vector<NodeId>& group) {
-                               return 2 * std::ranges::count_if(group, has_data) >=
-                                          std::ssize(group) ||
+                               return intersects_every_quorum(
+                                          std::ranges::count_if(group, has_data), group.size()) ||
                                       std::ranges::none_of(group, is_awaited);
                              });
 }
@@ -123,7 +125,7 @@ bool intersects_all_quorums(const Topology& topology, const ReplicaMap& placemen
   return std::ranges::all_of(placement.get_replicas(token), [&](NodeId id) {
     const std::vector<NodeId> group =
         list_nearby_replicas(topology, placement, token, topology.nodes[id]);
-    return 2 * std::ranges::count_if(group, has_data) >= std::ssize(group);
+    return intersects_every_quorum(std::ranges::count_if(group, has_data), group.size());
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "cluster/membership/suspension.h"
 #include "model/features.h"
+#include "model/quorum_rule.h"
 
 namespace widecore::cluster {
 namespace {
@@ -89,7 +90,7 @@ Result<> check_keyspace_is_safe(const Topology& topology, const KeyspaceSchema& 
       return refuse_node_count(factor, keyspace.name);
     }
     const size_t dead_count = std::ranges::count_if(replicas, is_dead);
-    if (dead_count != 0 && (dead_count > old_map.get_settings().get_total_factor() / 2 ||
+    if (dead_count != 0 && (is_quorum(dead_count, old_map.get_settings().get_total_factor()) ||
                             dead_count == replicas.size())) {
       return make_error(ErrorCode::invalid_argument,
                         "acknowledged writes of keyspace {} may exist only on the dead nodes",
@@ -314,10 +315,11 @@ Result<> check_class_change(const Topology& topology, const KeyspaceSchema& keys
     const size_t local_replica_count = std::ranges::count_if(
         replicas, [&](NodeId other) { return topology.nodes[other].datacenter == datacenter; });
     // A factor above the replica count can later decrease to that count without a transition.
-    const size_t quorum_size = std::min<size_t>(simple.replication_factor, replicas.size()) / 2 + 1;
+    const size_t quorum_size =
+        get_quorum_size(std::min<size_t>(simple.replication_factor, replicas.size()));
     const size_t local_factor = by_datacenter.get_datacenter_factor(datacenter);
-    const size_t local_quorum_size = std::min(local_factor, local_replica_count) / 2 + 1;
-    if (quorum_size + local_quorum_size > replicas.size()) continue;
+    const size_t local_quorum_size = get_quorum_size(std::min(local_factor, local_replica_count));
+    if (do_quorums_intersect(quorum_size, local_quorum_size, replicas.size())) continue;
     return make_error(ErrorCode::invalid_configuration,
                       "the replication class of keyspace {} cannot change, because LOCAL_QUORUM "
                       "reads could miss earlier writes: {} of its {} replicas need not include one "

@@ -1,6 +1,7 @@
 #include "cluster/metadata_log/fork_detector.h"
 
 #include "base/logging.h"
+#include "model/quorum_rule.h"
 #include "runtime/process.h"
 
 namespace widecore::cluster {
@@ -54,7 +55,7 @@ void ForkDetector::record_comparison(const rpc::Endpoint& peer, const rpc::LogHi
     const NodeInfo* node = state.topology->find_node_by_incarnation(voter);
     return node != nullptr && diverged_host_ids_.contains(node->host_id);
   });
-  if (diverged_count <= state.voters.size() / 2) return;
+  if (!is_quorum(diverged_count, state.voters.size())) return;
   exit_as_diverged(fmt::format("that of {} of its {} voters", diverged_count, state.voters.size()));
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/metadata_log/log_client.h"
 
 #include "model/features.h"
+#include "model/quorum_rule.h"
 #include "model/schema_size.h"
 
 namespace widecore::cluster {
@@ -171,8 +172,8 @@ Task<Result<>> LogClient::catch_up_with_voters() {
       spawn(SchedulingClass::system, fetch_from_peer(replica_, voter, fetches));
     }
   }
-  while (2 * fetches->success_count < voter_count) {
-    if (2 * (fetches->success_count + fetches->pending_count) < voter_count ||
+  while (!intersects_every_quorum(fetches->success_count, voter_count)) {
+    if (!intersects_every_quorum(fetches->success_count + fetches->pending_count, voter_count) ||
         !co_await fetches->fetch_finished.wait_until(deadline)) {
       co_return make_error(ErrorCode::unavailable, "this node reaches only {} of {} voters",
                            fetches->success_count, voter_count);

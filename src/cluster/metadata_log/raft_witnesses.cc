@@ -1,6 +1,7 @@
 #include "cluster/metadata_log/raft_witnesses.h"
 
 #include "model/features.h"
+#include "model/quorum_rule.h"
 
 namespace widecore::cluster {
 namespace {
@@ -124,7 +125,7 @@ bool VoterFailureTracker::has_missed_ticks() const {
 bool VoterFailureTracker::may_have_missed_commits() const {
   std::set<NodeId> voters = unobserved_voters_;
   if (has_missed_ticks()) voters.insert(up_voters_.begin(), up_voters_.end());
-  return voters.size() > replica_.get_state().voters.size() / 2;
+  return is_quorum(voters.size(), replica_.get_state().voters.size());
 }
 
 }  // namespace widecore::cluster

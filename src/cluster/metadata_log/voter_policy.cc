@@ -3,6 +3,8 @@
 #include <map>
 #include <ranges>
 
+#include "model/quorum_rule.h"
+
 namespace widecore::cluster {
 namespace {
 
@@ -38,7 +40,7 @@ RackSizes count_nodes_by_rack(const Topology& topology) {
 // With three or more racks, none gets a majority, even while the voters of another are down.
 size_t get_max_votes_per_rack(const Topology& topology) {
   return count_nodes_by_rack(topology).size() >= kMinRedundantRackCount
-             ? get_target_voter_count(topology) / 2
+             ? get_quorum_size(get_target_voter_count(topology)) - 1
              : kMaxVoterCount;
 }
 
@@ -215,7 +217,9 @@ size_t get_target_voter_count(const Topology& topology) {
   if (const RackSizes racks = count_nodes_by_rack(topology);
       racks.size() >= kMinRedundantRackCount) {
     node_count = 0;
-    for (const auto& [rack, size] : racks) node_count += std::min(size, kMaxVoterCount / 2);
+    for (const auto& [rack, size] : racks) {
+      node_count += std::min(size, get_quorum_size(kMaxVoterCount) - 1);
+    }
   }
   return node_count >= kMaxVoterCount ? kMaxVoterCount
                                       : std::min(node_count, kMinRedundantVoterCount);
@@ -233,7 +237,8 @@ std::optional<raft::Configuration> plan_configuration_change(
     absl::FunctionRef<NodeHealth(NodeId)> get_health,
     absl::FunctionRef<bool(raft::ServerId)> is_caught_up) {
   const auto has_live_majority = [&](const std::optional<raft::Configuration>& next) {
-    return next && 2 * std::ranges::count_if(next->voters, is_caught_up) > std::ssize(next->voters);
+    return next &&
+           is_quorum(std::ranges::count_if(next->voters, is_caught_up), next->voters.size());
   };
   auto next = plan_next_step(topology, configuration, get_health, is_caught_up);
   if (has_live_majority(next)) return next;

@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "model/features.h"
+#include "model/quorum_rule.h"
 
 namespace widecore::cluster {
 namespace {
@@ -152,17 +153,18 @@ bool VoterRecovery::has_enough_answers(const MetadataState& state) const {
   }
   // These include a node that has saved any later address claim.
   if (evidence_ == DiskEvidence::current) {
-    return answer_count + (is_voter(state) ? 1 : 0) > voters.size() / 2;
+    return is_quorum(answer_count + (is_voter(state) ? 1 : 0), voters.size());
   }
   if (!is_rule_strict(state)) {
     if (!is_voter(state)) return answer_count > 0;
-    return has_verified_witness || 2 * answer_count >= voters.size() || voters.size() == 1;
+    return has_verified_witness || intersects_every_quorum(answer_count, voters.size()) ||
+           voters.size() == 1;
   }
   if (is_voter(state) && voters.size() < kMinIntersectingVoterCount) {
     return answer_count + 1 == voters.size() && has_all_answers(state);
   }
   // They intersect every majority, also after the addition or removal of one voter.
-  return answer_count > voters.size() / 2;
+  return is_quorum(answer_count, voters.size());
 }
 
 bool VoterRecovery::has_all_answers(const MetadataState& state) const {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "cluster/schema/schema_lease.h"
+#include "model/quorum_rule.h"
 
 namespace widecore::cluster {
 namespace {
@@ -112,7 +113,7 @@ std::vector<NodeId> find_quorum_among(const std::vector<NodeId>& candidates,
         ++replica_count;
         if (std::ranges::binary_search(candidates, id)) members.push_back(id);
       }
-      if (2 * members.size() > replica_count) return members;
+      if (is_quorum(members.size(), replica_count)) return members;
     }
   }
   return {};

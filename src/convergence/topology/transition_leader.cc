@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "cluster/membership/suspension.h"
 #include "cluster/metadata_log/voter_policy.h"
+#include "model/quorum_rule.h"
 
 namespace widecore::convergence {
 namespace {
@@ -169,7 +170,7 @@ Result<> TransitionLeader::check_voters_can_advance(
       leaving_voter = &node;
     }
   }
-  const bool has_live_majority = 2 * live_node_count > min_voter_count;
+  const bool has_live_majority = is_quorum(live_node_count, min_voter_count);
   if (leaving_voter != nullptr && !has_live_majority) {
     return make_error(ErrorCode::not_ready,
                       "the metadata log needs the vote of {}, since only {} of the remaining nodes "

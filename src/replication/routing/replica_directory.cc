@@ -3,13 +3,17 @@
 #include <bit>
 #include <bitset>
 
+#include "model/quorum_rule.h"
+
 namespace widecore::replication {
 namespace {
 
 // The replicas whose answers count.
 enum class Scope : uint8_t { all_datacenters, local_datacenter, each_datacenter };
 
-uint32_t compute_majority(uint32_t replication_factor) { return replication_factor / 2 + 1; }
+uint32_t compute_majority(uint32_t replication_factor) {
+  return static_cast<uint32_t>(get_quorum_size(replication_factor));
+}
 
 // Adds the groups that `consistency` requires. With Scope::each_datacenter they follow the order of
 // settings.datacenter_factors.

@@ -10,6 +10,7 @@
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
 #include "convergence/recovery/replicated_spans.h"
+#include "model/quorum_rule.h"
 #include "rpc/rpc_service.h"
 #include "runtime/cross_core.h"
 #include "runtime/file.h"
@@ -228,7 +229,9 @@ struct QuorumGroup {
   bool is_local = false;          // For LOCAL_QUORUM and LOCAL_ONE.
   bool needs_one_member = false;  // For LOCAL_ONE.
 
-  size_t get_required_count() const { return needs_one_member ? 1 : replication_factor / 2 + 1; }
+  size_t get_required_count() const {
+    return needs_one_member ? 1 : get_quorum_size(replication_factor);
+  }
   auto operator<=>(const QuorumGroup&) const = default;
 };
 // The groups of nodes that include the local one, by what depends on them.
