@@ -241,6 +241,32 @@ TEST_F(MultiReadTest, PartialResultHasAllKeysWithAQuorumWithinTheTimeout) {
   }
 }
 
+// After the slow reads, twice the tail latency exceeds the timeout of the last read.
+TEST_F(MultiReadTest, ReadIsHedgedWithinItsTimeoutAfterSlowReads) {
+  int key = 0;
+  while (std::ranges::count(list_replicas(key), 0) != 0) ++key;
+  // Without the clause, the key is forwarded as a single read, and otherwise in a part.
+  for (const std::string_view clause : {"", "ALLOW PARTIAL RESULTS"}) {
+    for (const size_t node : list_replicas(key)) {
+      SCOPED_TRACE(fmt::format("clause='{}' paused_node={}", clause, node));
+      const auto select_key = [&](std::string_view timeout) {
+        return execute_query(fmt::format("SELECT k FROM ks.t WHERE k = {} USING TIMEOUT {} {}", key,
+                                         timeout, clause));
+      };
+      for (int count = 0; count < 300; ++count) ASSERT_OK(select_key("2s"));
+      set_network_delay(25ms);
+      for (int count = 0; count < 40; ++count) ASSERT_OK(select_key("2s"));
+      set_network_delay(0ms);
+      simulation.run_for(60ms);
+      cluster.get_machine(node).pause_process();
+      const Result<client::ResultSet> rows = select_key("40ms");
+      EXPECT_TRUE(rows && rows->get_row_count() == 1);
+      cluster.get_machine(node).resume_process();
+      simulation.run_for(5s);
+    }
+  }
+}
+
 // The timeouts end before, between and after the reads of the large partition.
 TEST_F(MultiReadTest, PartialResultHasNoPartOfAPartition) {
   constexpr size_t kAddedRowCount = 60;

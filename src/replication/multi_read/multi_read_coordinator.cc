@@ -102,6 +102,7 @@ class MultiReadCoordinator::Round {
   bool apply_outcome(const Part& part, uint32_t index, KeyOutcome outcome);
   void handle_failure(Part& part, const Error& error);
   void handle_late_part(Part& part);
+  void arm_hedge_timer(Part& part, MonotonicTime now);
   void handle_deadline();
 
   MultiReadCoordinator& coordinator_;
@@ -192,7 +193,7 @@ bool MultiReadCoordinator::Round::send_part(Part& part) {
   }
   coordinator_.sent_parts_.increment();
   coordinator_.selector_.record_round(RequestKind::forwarded_read);
-  part.hedge_timer.arm_at(part.start_time + coordinator_.get_hedge_delay(part.start_time));
+  arm_hedge_timer(part, part.start_time);
   return true;
 }
 
@@ -282,8 +283,14 @@ void MultiReadCoordinator::Round::handle_late_part(Part& part) {
     }
     coordinator_.metrics_.deferred_hedges.increment();
   }
-  part.hedge_timer.arm_at(now +
-                          std::max(coordinator_.get_hedge_delay(now), (now - part.start_time) / 2));
+  arm_hedge_timer(part, now);
+}
+
+void MultiReadCoordinator::Round::arm_hedge_timer(Part& part, MonotonicTime now) {
+  const MonotonicTime deadline = read_.options.deadline;
+  if (now >= deadline) return;
+  const Duration delay = coordinator_.get_hedge_delay(deadline - part.start_time, now);
+  part.hedge_timer.arm_at(now + std::max(delay, (now - part.start_time) / 2));
 }
 
 // A single read that starts after its deadline sends nothing, and describes the timeout.
@@ -322,8 +329,9 @@ void MultiReadCoordinator::avoid_node(NodeId node, MonotonicTime now) {
   avoidance_end_times_[node] = now + kAvoidanceDuration;
 }
 
-Duration MultiReadCoordinator::get_hedge_delay(MonotonicTime now) const {
-  return std::max(options_.min_hedge_delay, 2 * part_latencies_.get_tail_latency(now));
+Duration MultiReadCoordinator::get_hedge_delay(Duration timeout, MonotonicTime now) const {
+  return std::min(std::max(options_.min_hedge_delay, 2 * part_latencies_.get_tail_latency(now)),
+                  ReplicaSelector::get_max_hedge_delay(timeout));
 }
 
 Task<> MultiReadCoordinator::read_partitions(MultiRead& read) {

@@ -38,7 +38,7 @@ class MultiReadCoordinator {
   NodeHealth get_node_health(NodeId node, MonotonicTime now);
   // Makes `node` suspect for some time.
   void avoid_node(NodeId node, MonotonicTime now);
-  Duration get_hedge_delay(MonotonicTime now) const;
+  Duration get_hedge_delay(Duration timeout, MonotonicTime now) const;
 
   const ReplicationOptions& options_;
   cluster::ClusterService& cluster_;

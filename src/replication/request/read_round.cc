@@ -208,7 +208,8 @@ void ReadRound::arm_hedge_timer(MonotonicTime now) {
       continue;
     }
     // At a constant interval, the timers of queued reads would add to an overload.
-    const Duration delay = factory_.selector_.get_hedge_delay(settings_.kind, *spare.target, now);
+    const Duration delay = factory_.selector_.get_hedge_delay(
+        settings_.kind, *spare.target, settings_.deadline - start_time_, now);
     wake_time = std::min(wake_time, now + std::max(delay, (now - start_time_) / 2));
   }
   timer_.arm_at(wake_time);

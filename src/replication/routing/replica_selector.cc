@@ -113,18 +113,19 @@ Duration ReplicaSelector::get_min_hedge_delay(RequestKind kind, MonotonicTime no
 }
 
 Duration ReplicaSelector::get_hedge_delay(RequestKind kind, const PlannedReplica& spare,
-                                          MonotonicTime now) const {
+                                          Duration timeout, MonotonicTime now) const {
   if (kind == RequestKind::forwarded_write) return kWriteHedgeDelay;
   if (kind == RequestKind::repair_read) return kRepairReadHedgeDelay;
   if (kind == RequestKind::scan) return kScanHedgeDelay;
-  return spare.is_far_behind ? kFarBehindHedgeDelay : get_min_hedge_delay(kind, now);
+  return std::min(spare.is_far_behind ? kFarBehindHedgeDelay : get_min_hedge_delay(kind, now),
+                  get_max_hedge_delay(timeout));
 }
 
 // A hedge is useful once the round has waited as long as the spare replica is expected to take.
 bool ReplicaSelector::should_hedge(const RoundProgress& round, const PlannedReplica& spare,
                                    MonotonicTime now) const {
   if (!is_adaptive(round.kind) || round.awaits_silent_replica) return true;
-  const Duration max_wait = (round.deadline - round.start_time) / 4;
+  const Duration max_wait = get_max_hedge_delay(round.deadline - round.start_time);
   Duration spare_latency = get_min_hedge_delay(round.kind, now);
   if (round.kind != RequestKind::check) {
     spare_latency = std::max(spare_latency, local_score_.estimate_cold_read_latency(now));

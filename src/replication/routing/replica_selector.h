@@ -54,7 +54,10 @@ class ReplicaSelector {
   // Hedging.
 
   // The time after which an incomplete round considers sending its request to `spare`.
-  Duration get_hedge_delay(RequestKind kind, const PlannedReplica& spare, MonotonicTime now) const;
+  Duration get_hedge_delay(RequestKind kind, const PlannedReplica& spare, Duration timeout,
+                           MonotonicTime now) const;
+  // Bounds a read's hedge delay, which the latencies of other reads can raise above its `timeout`.
+  static Duration get_max_hedge_delay(Duration timeout) { return timeout / 4; }
   // If false, the round considers `spare` again after another hedge delay.
   bool should_hedge(const RoundProgress& round, const PlannedReplica& spare,
                     MonotonicTime now) const;
