@@ -264,6 +264,8 @@ Task<> Coordinator::hand_over_reads(Duration duration) {
            metrics.replica_reads.get_value();
   };
   const uint64_t initial_count = count_reads();
+  // The sample delays the drain, and a core with so few reads since its start has no warm cache.
+  if (initial_count < kMinReadCount) co_return;
   co_await sleep_for(kSampleDuration);
   if (count_reads() - initial_count < kMinReadCount) co_return;
   co_await components_->local_score.hand_over_reads(duration);
