@@ -122,3 +122,24 @@ overloading nodes, another request waits under 2 ms instead of about 4.6 (calcul
 
 Wrong guess: that the depth alone would end the collapse. With it, but without the [replica score](replica-score.md), twelve real nodes
 still did not recover from a burst (59% and 90% late reads). Its gain by itself on a real device has not been measured.
+
+## Backlogs on many cores
+
+Only the lower end of the curve was shared by the cores. Its upper end was 2 units for each class and core, so 32 cores with a full backlog
+kept 64 units in the device. Nodes of one or two cores cannot show that.
+
+| Option | Verdict |
+|---|---|
+| Divide 8 units by the number of active classes | Not built: one urgent class would get a sixty-fourth beside classes that hardly use their part |
+| A fixed limit of 8 units on the measured total | Not built: a device with a latency of 2.25 ms would transfer 450 MiB/s (calculated), although a deeper queue delays nobody there |
+| Steer the upper end by the same late fraction as the budget, but never lower it while the measured total is under 8 units | Chosen. It adds no signal, and changes nothing on a node with a few cores |
+
+`DiskSchedulerTest`, 32 cores, deterministic. The limit was not measured on a real device.
+
+| Case | Late reads, before; after | Background MiB/s, before; after |
+|---|---|---|
+| 16,000 reads/s, backlog 0.8 | 99.1%; 0.17% | 1,394; 1,376 |
+| The same, backlog 1 | 100%; 0.37% | 1,395; 1,380 |
+| A fast device with a latency of 2 to 2.5 ms, backlog 1 | | 3,664; 3,664 |
+
+The upper end starts at 2 and falls at the next adjustment, so backlogs that begin on all cores at once still delay reads for one or two periods of 20 ms.

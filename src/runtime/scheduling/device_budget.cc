@@ -14,6 +14,10 @@ constexpr double kGain = 0.02;
 // must still end within the day, whatever the number of cores.
 constexpr double kMinBudget = 1.0 / 16;
 constexpr double kMinClassBudget = 1.0 / 256;
+// Work with a backlog may have this total cost in flight whatever the foreground latency, so it
+// cannot starve. A device of 3.4 GB/s transfers it in 0.3 ms.
+constexpr double kGuaranteedCost = 8;
+constexpr double kMaxGuaranteeGrowth = 2;  // In one period.
 
 }  // namespace
 
@@ -30,22 +34,29 @@ DiskGrant DeviceBudget::handle_report(CoreId core, const DiskReport& report, Mon
 
   total_.foreground_request_count += report.foreground_request_count;
   total_.late_request_count += report.late_request_count;
+  total_.background_cost_seconds += report.background_cost_seconds;
   total_.last_foreground_time = std::max(total_.last_foreground_time, report.last_foreground_time);
-  if (now >= next_adjustment_time_) {
-    next_adjustment_time_ = now + kReportPeriod;
-    adjust_budget(class_count);
+  if (now >= adjustment_time_ + kReportPeriod) {
+    adjust_budgets(class_count, now - std::exchange(adjustment_time_, now));
   }
-  return {std::min(budget_ / class_count, kMaxClassBudget), total_.last_foreground_time};
+  return {std::min(budget_ / class_count, kMaxClassBudget), full_backlog_budget_,
+          total_.last_foreground_time};
 }
 
 // The logarithm of the budget integrates the error, so the mean late fraction settles at the target
 // whether late requests are spread out or come in stalls.
-void DeviceBudget::adjust_budget(uint32_t class_count) {
+void DeviceBudget::adjust_budgets(uint32_t class_count, Duration elapsed) {
   const double late_fraction = static_cast<double>(std::exchange(total_.late_request_count, 0)) /
                                std::max(std::exchange(total_.foreground_request_count, 0), 1U);
   const double factor = std::exp(kGain * (1 - late_fraction / kTargetLateFraction));
   budget_ = std::clamp(budget_ * factor, std::max(kMinBudget, class_count * kMinClassBudget),
                        class_count * kMaxClassBudget);
+
+  const double mean_cost = std::exchange(total_.background_cost_seconds, 0) / to_seconds(elapsed);
+  const double min_factor =
+      kGuaranteedCost / std::max(mean_cost, kGuaranteedCost / kMaxGuaranteeGrowth);
+  full_backlog_budget_ = std::clamp(full_backlog_budget_ * std::max(factor, min_factor),
+                                    kMaxClassBudget, kMaxAllowance);
 }
 
 }  // namespace widecore

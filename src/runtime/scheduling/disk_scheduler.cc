@@ -11,9 +11,6 @@ namespace {
 // A request takes 1 / IOPS + bytes / bandwidth. This is bandwidth / IOPS, which differs far less
 // between devices than either does.
 constexpr double kRequestOverheadBytes = 16_KiB;
-// The allowance of a class on an idle device or with a full backlog: one unit is executed while the
-// next is queued.
-constexpr double kMaxAllowance = 2;
 // A saturated device serves the classes by their numbers of requests, so a full backlog also gets
 // this much for each foreground read in flight.
 constexpr double kAllowancePerForegroundRead = 0.25;
@@ -73,8 +70,9 @@ Task<SystemResult<size_t>> DiskScheduler::transfer_data(FileHandle& file, DiskRe
       const MonotonicTime start_time = get_cached_time();
       count = co_await file.execute_request(unit);
       const double weight = unit_latency_seconds_ == 0 ? 1 : cost / kSmoothingCount;
-      unit_latency_seconds_ =
-          std::lerp(unit_latency_seconds_, to_seconds(get_cached_time() - start_time), weight);
+      const double latency_seconds = to_seconds(get_cached_time() - start_time);
+      unit_latency_seconds_ = std::lerp(unit_latency_seconds_, latency_seconds, weight);
+      report_.background_cost_seconds += cost * latency_seconds;
       add_cost_in_flight(scheduling_class, -cost);
     } else {
       const bool is_awaited = scheduling_class != SchedulingClass::system;
@@ -130,10 +128,11 @@ Duration DiskScheduler::estimate_time(uint64_t size_bytes) const {
 double DiskScheduler::get_allowance(SchedulingClass scheduling_class) const {
   if (std::max(report_.last_foreground_time, grant_.last_foreground_time) <
       get_cached_time() - DeviceBudget::kMaxDelay) {
-    return kMaxAllowance;
+    return DeviceBudget::kMaxAllowance;
   }
-  return interpolate_share(backlogs_.get_backlog(scheduling_class), grant_.class_budget,
-                           kMaxAllowance + foreground_read_count_ * kAllowancePerForegroundRead);
+  return interpolate_share(
+      backlogs_.get_backlog(scheduling_class), grant_.class_budget,
+      grant_.full_backlog_budget + foreground_read_count_ * kAllowancePerForegroundRead);
 }
 
 double DiskScheduler::update_debt(SchedulingClass scheduling_class) {

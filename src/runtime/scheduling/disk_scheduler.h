@@ -77,7 +77,7 @@ class DiskScheduler {
 
   DiskReport report_;
   MonotonicTime next_report_time_;
-  DiskGrant grant_{DeviceBudget::kMaxClassBudget};
+  DiskGrant grant_{DeviceBudget::kMaxClassBudget, DeviceBudget::kMaxAllowance};
   DeviceBudget device_budget_;  // Only that of core 0 is used.
 
   uint64_t late_request_count_ = 0;

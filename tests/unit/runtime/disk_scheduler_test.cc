@@ -60,12 +60,13 @@ class DiskSchedulerTest : public testing::Test {
     }
   }
 
-  void start_busy_node(uint32_t core_count, double reads_per_second, double backlog) {
+  SimulatedMachine& start_busy_node(uint32_t core_count, double reads_per_second, double backlog) {
     SimulatedMachine& machine = add_node(core_count);
     for (CoreId core = 0; core < core_count; ++core) {
       start_reads(machine, core, reads_per_second / core_count);
       start_background_work(machine, core, backlog);
     }
+    return machine;
   }
 
   Measurement measure_after(Duration warm_up, Duration duration = 1s) {
@@ -146,6 +147,25 @@ TEST_F(DiskSchedulerTest, FullBacklogKeepsItsShareOfAnOverloadedDevice) {
   const Measurement measurement = measure_after(200ms, 300ms);
   EXPECT_GT(measurement.late_fraction, 0.9);
   EXPECT_GT(measurement.background_bytes_per_second, 0.4 * device->bytes_per_second);
+}
+
+TEST_F(DiskSchedulerTest, BacklogsOfManyCoresShareOneLimit) {
+  for (const double backlog : {0.8, 1.0}) {
+    SimulatedMachine& machine = start_busy_node(32, 16'000, backlog);
+    const Measurement measurement = measure_after(200ms, 2s);
+    EXPECT_LT(measurement.late_fraction, 0.01) << "backlog=" << backlog;
+    EXPECT_GT(measurement.background_bytes_per_second, 0.6 * kBytesPerSecond);
+    machine.kill_process();
+  }
+}
+
+TEST_F(DiskSchedulerTest, ManyCoresFillADeviceThatNeedsADeepQueue) {
+  throttle_device(10);
+  DiskOptions& options = start_busy_node(32, 4000, 1).get_disk().get_options();
+  options.min_latency = 2ms;
+  options.max_latency = 2500us;
+  // 8 units in flight would transfer 450 MiB/s.
+  EXPECT_GT(measure_after(3s).background_bytes_per_second, 2000_MiB);
 }
 
 TEST_F(DiskSchedulerTest, WorkWithoutBacklogProgressesOnAnOverloadedDevice) {
