@@ -21,7 +21,8 @@ std::string_view find_label(std::string_view line, std::string_view name) {
 void add_sample(std::string_view line, ServerMetrics& metrics) {
   const std::string_view name = line.substr(0, line.find_first_of("{ "));
   double value = 0;
-  std::from_chars(line.data() + line.rfind(' ') + 1, line.data() + line.size(), value);
+  const std::string_view text = line.substr(line.rfind(' ') + 1);
+  std::from_chars(text.data(), text.data() + text.size(), value);
   if (name == kBusySecondsMetric) {
     metrics.busy_seconds += value;
     ++metrics.core_count;
