@@ -311,6 +311,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Storage
 
+- [Read views waited behind new reads](storage/views-wait-behind-new-reads.md)
 - [The row cache parsed compressed bytes as a header](storage/compressed-cache-header.md)
 - [The files of failed manifest writes could keep the disk full](storage/failed-commits-fill-disk.md)
 - [A failed commit log write ended the process](storage/failed-log-write.md)

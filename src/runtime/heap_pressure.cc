@@ -65,4 +65,11 @@ Task<> HeapGate::wait_until_open() {
   while (is_closed()) co_await may_have_opened_.wait();
 }
 
+Task<> HeapGate::wait_as_continuation() {
+  ++waiting_continuation_count_;
+  const Semaphore::Permit permit = co_await first_continuation_mutex_.acquire();
+  while (lacks_memory()) co_await may_have_opened_.wait();
+  --waiting_continuation_count_;
+}
+
 }  // namespace widecore

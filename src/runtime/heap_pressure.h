@@ -38,7 +38,7 @@ class HeapGate {
     Operation& operator=(const Operation&) = delete;
     ~Operation() {
       --gate_.operation_count_;
-      if (gate_.may_have_opened_.has_waiters()) gate_.may_have_opened_.notify_one();
+      if (gate_.may_have_opened_.has_waiters()) gate_.may_have_opened_.notify_all();
     }
 
    private:
@@ -48,18 +48,24 @@ class HeapGate {
   // The owner keeps `buffer_bytes` current.
   explicit HeapGate(const uint64_t& buffer_bytes);
 
-  bool is_closed() const {
-    return operation_count_ != 0 && (buffer_bytes_ > max_buffer_bytes_ || is_heap_exhausted());
-  }
-  // The caller creates an Operation before it suspends again.
+  bool is_closed() const { return waiting_continuation_count_ != 0 || lacks_memory(); }
+  // The caller of either creates an Operation before it suspends again.
   Task<> wait_until_open();
+  // Precedes all new operations. It is for a request that already holds an earlier result.
+  Task<> wait_as_continuation();
 
  private:
+  bool lacks_memory() const {
+    return operation_count_ != 0 && (buffer_bytes_ > max_buffer_bytes_ || is_heap_exhausted());
+  }
+
   const uint64_t& buffer_bytes_;
   const uint64_t max_buffer_bytes_;
   size_t operation_count_ = 0;
+  size_t waiting_continuation_count_ = 0;
   ConditionVariable may_have_opened_;
   Semaphore first_waiter_mutex_{1};
+  Semaphore first_continuation_mutex_{1};
 };
 
 }  // namespace widecore

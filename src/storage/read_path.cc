@@ -70,12 +70,14 @@ class ReadPath::Snapshot final : public PartitionSnapshot {
   Task<Result<>> read_slice(const ReadCommand& command, ReadResult& result) const override {
     WIDECORE_ASSERT(command.key == key_.key, "token={} is not that of the snapshot's partition",
                     command.key.token);
-    // An ordinary read uses and fills the row cache.
-    if (!command.bypass_cache && is_current()) {
+    // An ordinary read uses and fills the row cache, but would wait at the gate behind new reads.
+    if (!command.bypass_cache && is_current() && path_.heap_gate_.is_closed()) {
+      if (path_.try_read_cached(command, result)) co_return {};
+    } else if (!command.bypass_cache && is_current()) {
       CO_RETURN_IF_ERROR(co_await path_.read_partition(command, result, policy_));
       if (is_current()) co_return {};
     }
-    if (path_.heap_gate_.is_closed()) co_await path_.heap_gate_.wait_until_open();
+    if (path_.heap_gate_.is_closed()) co_await path_.heap_gate_.wait_as_continuation();
     const HeapGate::Operation operation(path_.heap_gate_);
     PartitionReader reader;
     if (!command.bypass_cache) reader.enable_dead_ranges();
