@@ -193,10 +193,16 @@ Task<Result<RepairSummary>> RepairScheduler::repair_whole_span(RepairScope scope
     if (cluster_.get_metadata()->get_topology().transition) {
       co_return co_await synchronize_span(RepairMode::repair, scope);
     }
-    CO_ASSIGN_OR_RETURN(PurgeRound round, co_await purge_.begin_round(span.first, span.last));
-    CO_ASSIGN_OR_RETURN(RepairSummary summary,
-                        co_await synchronize_span(RepairMode::repair, scope));
-    CO_RETURN_IF_ERROR(co_await purge_.complete_round(std::move(round)));
+    // A topology change may have divided the span since it was chosen.
+    RepairSummary summary;
+    for (const TokenSpan part : split_at_ring_ranges(span, cluster_.get_metadata()->get_ring())) {
+      scope.span = part;
+      CO_ASSIGN_OR_RETURN(PurgeRound round, co_await purge_.begin_round(part.first, part.last));
+      CO_ASSIGN_OR_RETURN(const RepairSummary part_summary,
+                          co_await synchronize_span(RepairMode::repair, scope));
+      CO_RETURN_IF_ERROR(co_await purge_.complete_round(std::move(round)));
+      summary.merge_from(part_summary);
+    }
     co_return summary;
   };
   Result<RepairSummary> summary = co_await run_round();

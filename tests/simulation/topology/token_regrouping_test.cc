@@ -115,6 +115,11 @@ class TokenRegroupingTest : public SafetyFixture {
   std::set<Token> tokens_;
 };
 
+TEST_F(TokenRegroupingTest, RepairOutlastsTheChangeOfTheRing) {
+  ASSERT_NO_FATAL_FAILURE(start_ungrouped_cluster());
+  while (get_topology().token_grouping != TokenGrouping::grouped) ASSERT_OK(synchronize_ring(0));
+}
+
 TEST_F(TokenRegroupingTest, WaitsForADeadNodeUntilItIsRemoved) {
   ASSERT_NO_FATAL_FAILURE(start_ungrouped_cluster());
   const NodeId dead_node = get_node_id(5);
