@@ -207,4 +207,4 @@ Wrong guess: that a run of 7 s, which had passed at this rate, predicts a long o
 
 It was neither: both versions collapse on a quiet host. Once the shared disk saturated, reads left their preferred replicas for cold ones
 ([replica scores](replica-score.md)), and the deep queue lowered the device's throughput ([read depth](disk-scheduler.md#the-depth-of-foreground-reads)).
-On `bd97e8c` the disk still saturates at 24,000, but the cluster recovers: see [docs/internals/performance.md](../../docs/internals/performance.md#rates).
+On `bd97e8c` the disk still saturates at 24,000, but the cluster recovers: see [its rates](../measurements/rates-of-0.2.0.md#rates).
