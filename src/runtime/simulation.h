@@ -32,6 +32,8 @@ class Simulation;
 // The monotonic time of all machines at the start. It is far from zero, so that a
 // default-constructed MonotonicTime lies in the past, as in production.
 inline constexpr MonotonicTime kSimulationStartTime{1h};
+// What a wall clock without skew shows at that time.
+inline constexpr WallTime kSimulationWallStartTime{std::chrono::seconds(1'800'000'000)};
 
 struct MachineOptions {
   // The default is "machine<N>". resolve_address() resolves it.

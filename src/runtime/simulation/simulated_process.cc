@@ -5,7 +5,6 @@
 namespace widecore {
 namespace {
 
-constexpr WallTime kWallStartTime{std::chrono::seconds(1'800'000'000)};
 constexpr double kYieldProbability = 1.0 / 32;
 constexpr Duration kSliceCost = 10us;
 constexpr Duration kTaskCost = 500ns;
@@ -36,8 +35,9 @@ MonotonicTime SimulatedBackend::read_clock() {
 }
 
 WallTime SimulatedBackend::read_wall_clock() {
-  return kWallStartTime + std::chrono::floor<std::chrono::microseconds>(
-                              events_.get_time() - kSimulationStartTime + machine_.clock_skew_);
+  return kSimulationWallStartTime +
+         std::chrono::floor<std::chrono::microseconds>(events_.get_time() - kSimulationStartTime +
+                                                       machine_.clock_skew_);
 }
 
 bool SimulatedBackend::is_slice_expired(MonotonicTime deadline, bool /*is_preemptible*/) {

@@ -119,7 +119,8 @@ void PurgeChecker::start_reads(size_t node) {
   }
   cluster_.spawn_on_cores(
       node,
-      [node, horizons, samples = samples_, table_id = table->table_id,
+      [node, horizons, &simulation = cluster_.get_simulation(), samples = samples_,
+       table_id = table->table_id,
        topology_epoch = metadata.get_topology().epoch](server::CoreServices& services) -> Task<> {
         for (int partition = 0; partition < std::ssize(horizons); ++partition) {
           const std::string key = encode_integer(partition);
@@ -134,9 +135,10 @@ void PurgeChecker::start_reads(size_t node) {
           ReadResult result;
           if (can_read() && co_await services.store->read_partition(command, result) &&
               can_read()) {
+            const auto end_time = static_cast<WallSeconds>(
+                (kSimulationWallStartTime.time_since_epoch() + simulation.get_elapsed_time()) / 1s);
             (*samples)[partition].push_back({node, topology_epoch, horizons[partition],
-                                             std::string(result.partition.view()),
-                                             get_wall_seconds()});
+                                             std::string(result.partition.view()), end_time});
           }
         }
       });

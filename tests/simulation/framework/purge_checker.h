@@ -26,7 +26,7 @@ class PurgeChecker {
     cluster::Epoch topology_epoch = 0;
     WallSeconds horizon = 0;  // Of the node, from before the read of any replica.
     std::string partition;
-    WallSeconds end_time = 0;  // Of the read, by the node's clock.
+    WallSeconds end_time = 0;  // Of the read, in real time: a node's clock may have stepped.
   };
   using SamplesByPartition = std::map<int, std::vector<Sample>>;
 
