@@ -12,6 +12,12 @@ add_test(NAME SimulationRefusals
 add_test(NAME SimulationLargePartitions
          COMMAND widecore_simulation --seeds 1-16 --jobs 2 --require-coverage
                  --only large_partition_copy)
+# Expected failures; see docs/known-issues.md. A change of the executions needs other seeds.
+foreach(seed 25598 35123)
+  add_test(NAME SimulationKnownIssueSeed${seed} COMMAND widecore_simulation --seeds ${seed})
+  set_tests_properties(SimulationKnownIssueSeed${seed} PROPERTIES PASS_REGULAR_EXPRESSION
+                       "a topology change is unfinished")
+endforeach()
 # COST starts them first. Otherwise they wait for two free slots until all other tests have ended.
 set_tests_properties(SimulationSeeds SimulationReplay SimulationRefusals SimulationLargePartitions
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 1000)
