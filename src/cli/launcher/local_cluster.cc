@@ -161,7 +161,8 @@ Task<Result<>> start_nodes(std::vector<NodeProcess> processes, Duration timeout)
   if (result) co_return result;
   processes.clear();
   for (const LaunchedNode& node : nodes) {
-    if (node.child_pid != 0) processes.push_back(node.process);
+    // Another command may have replaced a process that has exited.
+    if (node.process.find_pid() == node.child_pid) processes.push_back(node.process);
   }
   CO_RETURN_IF_ERROR(co_await stop_nodes(std::move(processes)));
   co_return result;
