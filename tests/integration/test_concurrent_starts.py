@@ -14,7 +14,7 @@ def test_failed_start_does_not_stop_a_later_process(
     # The join cannot end while a replica is down, so the first command keeps waiting.
     dead_node, node = cluster.nodes[2], cluster.declare_node()
     dead_node.kill_process()
-    command = [BINARY, "cluster", "start-node", "--directory", cluster.directory, "--node", "4"]
+    command = [str(BINARY), "cluster", "start-node", f"--directory={cluster.directory}", "--node=4"]
     with subprocess.Popen(command) as first_launcher:
         wait_until(node.is_running, "the first process runs")
         first_launcher.send_signal(signal.SIGSTOP)
