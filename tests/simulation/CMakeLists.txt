@@ -23,6 +23,7 @@ expect_seed_failure(61070 "failed: wrong read")
 expect_seed_failure(68412 "node3 exited with status 1")
 expect_seed_failure(70734 "node1 does not serve")
 expect_seed_failure(73366 "node2 serves no QUORUM request")
+expect_seed_failure(73652 "node2 does not serve")
 # COST starts them first. Otherwise they wait for two free slots until all other tests have ended.
 set_tests_properties(SimulationSeeds SimulationReplay SimulationRefusals SimulationLargePartitions
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 1000)
