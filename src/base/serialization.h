@@ -11,6 +11,7 @@
 
 #include "base/encoding.h"
 #include "base/result.h"
+#include "base/strong_integer.h"
 
 // Binary serialization of metadata and control messages. It supports integers, enums, floating
 // point, durations, strings, optionals, shared pointers, variants, tuples, standard containers and
@@ -71,6 +72,8 @@ void serialize_into(ByteBuffer& output, const T& value) {
     std::memcpy(output.extend(sizeof(T)), &value, sizeof(T));
   } else if constexpr (kIsInstance<T, std::chrono::duration>) {
     serialize_into(output, value.count());
+  } else if constexpr (kIsStrongInteger<T>) {
+    serialize_into(output, value.get_value());
   } else if constexpr (ByteString<T>) {
     append_sized_bytes(output, value);
   } else if constexpr (Record<T>) {
@@ -102,6 +105,8 @@ void deserialize_from(ByteReader& reader, T& value) {
     if (!bytes.empty()) std::memcpy(&value, bytes.data(), sizeof(T));
   } else if constexpr (kIsInstance<T, std::chrono::duration>) {
     value = T(reader.read_little_endian<typename T::rep>());
+  } else if constexpr (kIsStrongInteger<T>) {
+    value = T(reader.read_little_endian<uint64_t>());
   } else if constexpr (ByteString<T>) {
     value = T(reader.read_sized_bytes());
   } else if constexpr (Record<T>) {

@@ -8,7 +8,9 @@ namespace serialization_detail {
 
 // Such as a Uuid or a node's tokens, for which a coroutine for each element would be slow.
 template <typename T>
-concept NumberRange = std::ranges::range<T> && std::is_arithmetic_v<std::ranges::range_value_t<T>>;
+concept NumberRange =
+    std::ranges::range<T> && (std::is_arithmetic_v<std::ranges::range_value_t<T>> ||
+                              kIsStrongInteger<std::ranges::range_value_t<T>>);
 
 template <typename Unit, typename T>
 Task<> append_preemptibly(ByteBuffer& output, const T& value);
