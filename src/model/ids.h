@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/strong_integer.h"
+
 namespace widecore {
 
 // Identifies a table's stored data. It is never reused, and TRUNCATE assigns a new one.
@@ -9,5 +11,8 @@ using TableId = uint64_t;
 
 // Identifies a column within its table. It is never reused.
 using ColumnId = uint32_t;
+
+// Orders the purge rounds of a token range. It is 0 before the first round.
+using PurgeEpoch = StrongInteger<struct PurgeEpochTag, IntegerArithmetic::increment>;
 
 }  // namespace widecore

@@ -115,7 +115,7 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
   // An empty node has not fetched the purge state yet. The peers would refuse its read repairs,
   // which can then count as dropped writes. The sender asks the next replica instead.
   if (is_replica && !local_replica_.can_serve_reads(command.key) &&
-      local_replica_.get_purge_epoch(command.key) == 0) [[unlikely]] {
+      local_replica_.get_purge_epoch(command.key) == PurgeEpoch()) [[unlikely]] {
     co_return make_error(ErrorCode::not_ready, "the replica is recovering token {}",
                          command.key.token);
   }

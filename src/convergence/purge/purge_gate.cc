@@ -28,7 +28,7 @@ bool uses_timestamp_floor(const Schema& schema, const TableSchema& table) {
   return is_feature_enabled(schema, Feature::timestamp_floors) && table.name != kBatchLogTableName;
 }
 
-uint64_t PurgeGate::get_purge_epoch(TableId /*table_id*/, Token token) const {
+PurgeEpoch PurgeGate::get_purge_epoch(TableId /*table_id*/, Token token) const {
   return std::max(state_.get_reset().epoch, state_.get_range_state(token).epoch);
 }
 
@@ -39,7 +39,7 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key,
   }
   if (stamp.source != replication::MutationSource::client) {
     const RangePurgeState& range = state_.get_range_state(key.token);
-    const uint64_t min_epoch = range.min_copy_epoch;
+    const PurgeEpoch min_epoch = range.min_copy_epoch;
     if (stamp.purge_epoch >= min_epoch) return {};
     // Nothing of a later table is purged, and its replicas need not know the epoch.
     if (key.table_id >= std::max(range.fenced_table_id_limit, range.horizon.table_id_limit)) {

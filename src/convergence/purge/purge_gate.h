@@ -35,9 +35,9 @@ class PurgeGate final : public replication::PurgeHooks {
   explicit PurgeGate(const cluster::ClockEstimate& clock_estimate)
       : clock_estimate_(&clock_estimate) {}
 
-  uint64_t get_purge_epoch(TableId table_id, Token token) const override;
+  PurgeEpoch get_purge_epoch(TableId table_id, Token token) const override;
   // The greatest is valid for all tokens, because a round chooses an epoch above all in its range.
-  uint64_t get_range_purge_epoch(Token first, Token last) const override {
+  PurgeEpoch get_range_purge_epoch(Token first, Token last) const override {
     return std::max(state_.get_reset().epoch, state_.get_max_epoch(first, last));
   }
 

@@ -25,7 +25,7 @@ struct FloorInstallation {
 struct PurgeProbeResponse {
   uint64_t process_id = 0;  // Random, and new in each run of the server.
   WallSeconds wall_time = 0;
-  uint64_t max_epoch = 0;  // Of the requested tokens.
+  PurgeEpoch max_epoch;  // Of the requested tokens.
   // The announcements of batch replays that the process has received.
   uint64_t batch_replay_count = 0;
   // The latest that is old enough for a round which begins now. Release 0.3.0 has none.

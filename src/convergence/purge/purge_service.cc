@@ -259,9 +259,10 @@ Task<Result<PurgeRound>> PurgeService::begin_round(Token first_token, Token last
 Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   // An epoch above all present ones proves that a copy was read after the repair. The time keeps
   // it above an epoch that only a lost disk had.
-  RangePurgeState state{.epoch = round.min_write_time};
+  RangePurgeState state{.epoch = PurgeEpoch(round.min_write_time)};
   CO_ASSIGN_OR_RETURN(const auto probes, co_await probe_replicas(round));
-  for (const auto& [node, probe] : probes) state.epoch = std::max(state.epoch, probe.max_epoch + 1);
+  for (const auto& [node, probe] : probes)
+    state.epoch = std::max(state.epoch, probe.max_epoch.get_next());
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
   co_await sleep_for(std::min(kMaxFenceDelay, options_.margin / 4));
@@ -283,7 +284,7 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   co_return status;
 }
 
-Task<Result<>> PurgeService::raise_fence_and_horizon(const PurgeRound& round, uint64_t epoch) {
+Task<Result<>> PurgeService::raise_fence_and_horizon(const PurgeRound& round, PurgeEpoch epoch) {
   const TableId next_table_id = round.metadata->get_schema().next_table_id;
   RangePurgeState state{.epoch = epoch,
                         .min_copy_epoch = epoch,
@@ -379,7 +380,7 @@ Task<Result<bool>> PurgeService::reset_fences() {
     if (metadata->get_node(node).is_participant()) nodes.push_back(node);
   }
   bool has_future_fence = false;
-  uint64_t epoch = 0;
+  PurgeEpoch epoch;
   for (const NodeId node : nodes) {
     CO_ASSIGN_OR_RETURN(const PurgeState state, co_await fetch_state(node));
     has_future_fence |=

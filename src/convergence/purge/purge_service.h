@@ -149,7 +149,7 @@ class PurgeService {
   Task<Result<>> raise_replicas(const PurgeRound& round, RangePurgeState range_state);
   uint64_t find_confirmed_floor_version(const PurgeRound& round, WallSeconds horizon_time) const;
   // The last two steps of a round.
-  Task<Result<>> raise_fence_and_horizon(const PurgeRound& round, uint64_t epoch);
+  Task<Result<>> raise_fence_and_horizon(const PurgeRound& round, PurgeEpoch epoch);
   // Returns the latest time, up to `time`, before which all logged batches are known to be settled,
   // and the limit of the table ids that existed then. Both are 0 after a failure.
   Task<PurgeHorizon> settle_batches(WallSeconds time);

@@ -65,8 +65,8 @@ TableId PurgeState::get_table_id_limit() const {
   return limit;
 }
 
-uint64_t PurgeState::get_max_epoch(Token first, Token last) const {
-  uint64_t epoch = get_range_state(first).epoch;
+PurgeEpoch PurgeState::get_max_epoch(Token first, Token last) const {
+  PurgeEpoch epoch = get_range_state(first).epoch;
   for (auto entry = ranges_.upper_bound(first); entry != ranges_.end() && entry->first <= last;
        ++entry) {
     epoch = std::max(epoch, entry->second.epoch);

@@ -33,9 +33,9 @@ struct PurgeHorizon {
 // The members are in the order in which a round raises them, after its repair.
 struct RangePurgeState {
   // Stamps the rows that read repair and repair copy between replicas.
-  uint64_t epoch = 0;
+  PurgeEpoch epoch;
   // Copies with an earlier stamp are refused.
-  uint64_t min_copy_epoch = 0;
+  PurgeEpoch min_copy_epoch;
   // Replays of client writes that were made before this time are refused.
   WallSeconds min_replay_time = 0;
   PurgeHorizon horizon;
@@ -55,7 +55,7 @@ struct RangePurgeState {
 // an earlier reset when it is merged with a state of this one.
 struct PurgeReset {
   // Above all earlier epochs. Client writes with an earlier one are refused, whatever their time.
-  uint64_t epoch = 0;
+  PurgeEpoch epoch;
   WallSeconds max_horizon_time = 0;
   WallSeconds max_fence_time = 0;
   WIDECORE_FIELDS(epoch, max_horizon_time, max_fence_time)
@@ -104,9 +104,11 @@ class PurgeState {
   // No table from this id on has a purge horizon.
   TableId get_table_id_limit() const;
   // The greatest epoch of the tokens from `first` through `last`.
-  uint64_t get_max_epoch(Token first, Token last) const;
+  PurgeEpoch get_max_epoch(Token first, Token last) const;
   // False only if no replica, as far as this node took part, can have purged any of these tokens.
-  bool has_fenced_range(Token first, Token last) const { return get_max_epoch(first, last) != 0; }
+  bool has_fenced_range(Token first, Token last) const {
+    return get_max_epoch(first, last) != PurgeEpoch();
+  }
   // Returns the maximal parts of `span` in which `predicate(range_state, other_range_state)` holds.
   using RangePredicate = absl::FunctionRef<bool(const RangePurgeState&, const RangePurgeState&)>;
   std::vector<storage::TokenSpan> list_matching_spans(const PurgeState& other,

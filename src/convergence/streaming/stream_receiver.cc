@@ -65,7 +65,7 @@ Task<Result<>> StreamReceiver::copy_files() {
   co_return Result<>();
 }
 
-uint64_t StreamReceiver::get_purge_epoch() const {
+PurgeEpoch StreamReceiver::get_purge_epoch() const {
   return core_.purge_gate->get_range_purge_epoch(part_.span.first, part_.span.last);
 }
 

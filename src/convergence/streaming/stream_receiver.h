@@ -23,7 +23,7 @@ class StreamReceiver {
   Task<Result<>> copy_from_core(CoreId source_core);
   Task<Result<storage::FileBatch>> receive_batch(const StreamedBatch& description);
   Task<Result<std::shared_ptr<storage::SSTable>>> receive_file(storage::SSTableDescriptor source);
-  uint64_t get_purge_epoch() const;
+  PurgeEpoch get_purge_epoch() const;
 
   const RecoveryCore& core_;
   const ReplicatedSpan& part_;

@@ -20,7 +20,7 @@ struct MutationStamp {
   // The clock of the core that created the mutation.
   WallSeconds creation_time = 0;
   // PurgeHooks::get_purge_epoch() on a replica, from before the mutation's data was read.
-  uint64_t purge_epoch = 0;
+  PurgeEpoch purge_epoch;
   WIDECORE_FIELDS(source, is_replayed, creation_time, purge_epoch)
 };
 
@@ -53,10 +53,10 @@ class PurgeHooks {
  public:
   virtual ~PurgeHooks() = default;
 
-  virtual uint64_t get_purge_epoch(TableId /*table_id*/, Token /*token*/) const { return 0; }
+  virtual PurgeEpoch get_purge_epoch(TableId /*table_id*/, Token /*token*/) const { return {}; }
   // One epoch for all rows of the inclusive range, which must lie in one range of the ring. Its
   // tokens have different epochs if ring ranges were joined after the last purge round.
-  virtual uint64_t get_range_purge_epoch(Token /*first*/, Token /*last*/) const { return 0; }
+  virtual PurgeEpoch get_range_purge_epoch(Token /*first*/, Token /*last*/) const { return {}; }
   // Called for every mutation, in the same task slice that appends it to the commit log.
   virtual Result<> admit_mutation(const PartitionKey& /*key*/,
                                   const MutationStamp& /*stamp*/) const {

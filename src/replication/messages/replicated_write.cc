@@ -13,7 +13,7 @@ void append_write_metadata(ByteBuffer& output, const WriteMetadata& metadata) {
                                             (stamp.is_replayed ? kIsReplayed : 0) |
                                             (metadata.is_own ? kIsOwn : 0));
   append_little_endian(output, stamp.creation_time);
-  append_varint(output, stamp.purge_epoch);
+  append_varint(output, stamp.purge_epoch.get_value());
   append_varint(output, metadata.peers.size());
   for (const NodeId peer : metadata.peers) append_varint(output, peer);
 }
@@ -23,7 +23,7 @@ WriteMetadata read_write_metadata(ByteReader& reader) {
   WriteMetadata metadata{.stamp = {.source = static_cast<MutationSource>(flags & kSourceMask),
                                    .is_replayed = (flags & kIsReplayed) != 0,
                                    .creation_time = reader.read_little_endian<WallSeconds>(),
-                                   .purge_epoch = reader.read_varint()},
+                                   .purge_epoch = PurgeEpoch(reader.read_varint())},
                          .is_own = (flags & kIsOwn) != 0};
   for (uint64_t count = reader.read_varint(); count != 0 && !reader.has_failed(); --count) {
     metadata.peers.push_back(static_cast<NodeId>(reader.read_varint()));

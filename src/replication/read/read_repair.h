@@ -14,7 +14,7 @@ class ReadRepairer {
  public:
   // What a read must know from before its first round in order to repair.
   struct ReadStart {
-    uint64_t purge_epoch = 0;
+    PurgeEpoch purge_epoch;
     uint64_t fence_count = 0;
   };
 

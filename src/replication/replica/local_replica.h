@@ -34,7 +34,7 @@ class LocalReplica final : private storage::WriteListener {
   const RecoveryHooks& get_recovery_hooks() const { return *recovery_hooks_; }
   const PurgeHooks& get_purge_hooks() const { return *purge_hooks_; }
 
-  uint64_t get_purge_epoch(const PartitionKey& key) const {
+  PurgeEpoch get_purge_epoch(const PartitionKey& key) const {
     return purge_hooks_->get_purge_epoch(key.table_id, key.token);
   }
 

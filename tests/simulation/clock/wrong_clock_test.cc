@@ -798,17 +798,19 @@ TEST_F(StaleClockReadingTest, StoppedMajorityWithCorrectClocksOutvotesEarlierAnd
 TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {
   convergence::PurgeState old_state;
   old_state.raise_min_write_time(900);
-  old_state.raise_range_state(0, 9, {.epoch = 900, .min_replay_time = 900, .horizon = {800, 1}});
-  convergence::PurgeState new_state({.epoch = 901, .max_horizon_time = 100, .max_fence_time = 200});
+  old_state.raise_range_state(
+      0, 9, {.epoch = PurgeEpoch(900), .min_replay_time = 900, .horizon = {800, 1}});
+  convergence::PurgeState new_state(
+      {.epoch = PurgeEpoch(901), .max_horizon_time = 100, .max_fence_time = 200});
   new_state.raise_min_write_time(300);
   convergence::PurgeState merged_state = old_state;
   merged_state.merge_from(new_state);
   new_state.merge_from(old_state);
   EXPECT_EQ(merged_state, new_state);
   EXPECT_EQ(merged_state.get_min_write_time(), 300U);
-  EXPECT_EQ(
-      merged_state.get_range_state(0),
-      (convergence::RangePurgeState{.epoch = 900, .min_replay_time = 200, .horizon = {100, 1}}));
+  EXPECT_EQ(merged_state.get_range_state(0),
+            (convergence::RangePurgeState{
+                .epoch = PurgeEpoch(900), .min_replay_time = 200, .horizon = {100, 1}}));
 }
 
 }  // namespace

@@ -36,10 +36,10 @@ class ReplayPostponement final : public replication::PurgeHooks {
     if (on_repair_ && stamp.source != replication::MutationSource::client) on_repair_(services_);
     return gate_.admit_mutation(key, stamp);
   }
-  uint64_t get_purge_epoch(TableId table_id, Token token) const override {
+  PurgeEpoch get_purge_epoch(TableId table_id, Token token) const override {
     return gate_.get_purge_epoch(table_id, token);
   }
-  uint64_t get_range_purge_epoch(Token first, Token last) const override {
+  PurgeEpoch get_range_purge_epoch(Token first, Token last) const override {
     return gate_.get_range_purge_epoch(first, last);
   }
   WallSeconds get_purge_horizon(TableId table_id, Token token) const override {

@@ -19,12 +19,12 @@ TEST(PurgeStateTest, MatchesModelInAnyMergeOrder) {
       const size_t last = random.draw_between(first, tokens.size() - 1);
       const auto draw_value = [&] { return static_cast<uint32_t>(random.draw_below(3)); };
       const convergence::RangePurgeState raised{
-          draw_value(), draw_value(), draw_value(), {draw_value(), 1}};
+          PurgeEpoch(draw_value()), PurgeEpoch(draw_value()), draw_value(), {draw_value(), 1}};
       state.raise_range_state(tokens[first], tokens[last], raised);
       halves[random.draw_below(2)].raise_range_state(tokens[first], tokens[last], raised);
       for (size_t index = first; index <= last; ++index) expected[index].raise_to(raised);
     }
-    uint64_t max_epoch = 0;
+    PurgeEpoch max_epoch;
     for (size_t index = 0; index < tokens.size(); ++index) {
       ASSERT_EQ(state.get_range_state(tokens[index]), expected[index]);
       max_epoch = std::max(max_epoch, expected[index].epoch);
@@ -53,7 +53,7 @@ TEST(PurgeStateTest, DetectsDamageToItsFile) {
   constexpr RecordFormat kFormat{"TEST", 2};
   convergence::PurgeState state;
   state.raise_min_write_time(7);
-  state.raise_range_state(0, 9, {.epoch = 1});
+  state.raise_range_state(0, 9, {.epoch = PurgeEpoch(1)});
   const std::string contents(seal_record(kFormat, state).view());
   const auto unseal = [](RecordFormat format, Bytes bytes) {
     return unseal_record<convergence::PurgeState>(format, bytes, "file");
@@ -72,9 +72,11 @@ TEST(PurgeGateTest, AppliesEachFenceToItsKindOfMutation) {
   run_in_simulation([] {
     convergence::PurgeState state;
     state.raise_min_write_time(200);
-    state.raise_range_state(
-        0, 9,
-        {.epoch = 6, .min_copy_epoch = 5, .min_replay_time = 100, .fenced_table_id_limit = 1});
+    state.raise_range_state(0, 9,
+                            {.epoch = PurgeEpoch(6),
+                             .min_copy_epoch = PurgeEpoch(5),
+                             .min_replay_time = 100,
+                             .fenced_table_id_limit = 1});
     convergence::PurgeGate gate;
     gate.install_state(state);
     const auto admits = [&](Token token, const MutationStamp& stamp) {
@@ -86,8 +88,9 @@ TEST(PurgeGateTest, AppliesEachFenceToItsKindOfMutation) {
     EXPECT_FALSE(admits(9, {.is_replayed = true, .creation_time = 99}));
     EXPECT_TRUE(admits(10, {.is_replayed = true, .creation_time = 99}));
     for (const MutationSource source : {MutationSource::read_repair, MutationSource::repair}) {
-      EXPECT_TRUE(admits(0, {.source = source, .purge_epoch = 5}));
-      EXPECT_FALSE(admits(0, {.source = source, .creation_time = 999, .purge_epoch = 4}));
+      EXPECT_TRUE(admits(0, {.source = source, .purge_epoch = PurgeEpoch(5)}));
+      EXPECT_FALSE(
+          admits(0, {.source = source, .creation_time = 999, .purge_epoch = PurgeEpoch(4)}));
       EXPECT_TRUE(admits(-1, {.source = source}));
     }
     gate.install_state(std::nullopt);

@@ -297,13 +297,13 @@ TEST_F(PartitionCopyTest, DiscardDuringACopyRestartsIt) {
 
 TEST_F(PartitionCopyTest, PurgeFenceDuringACopyRestartsIt) {
   struct EpochFence : PurgeHooks {
-    uint64_t get_purge_epoch(TableId, Token) const override { return epoch; }
+    PurgeEpoch get_purge_epoch(TableId, Token) const override { return epoch; }
     Result<> admit_mutation(const PartitionKey&, const MutationStamp& stamp) const override {
       if (stamp.purge_epoch == epoch) return {};
       ++refusal_count;
       return make_error(ErrorCode::conflict, "purge epoch {} is fenced", stamp.purge_epoch);
     }
-    uint64_t epoch = 0;
+    PurgeEpoch epoch;
     mutable int refusal_count = 0;
   } fence;
   run_on_node(0, 0, [&](CoreServices& node) { node.coordinator->set_purge_hooks(fence); });

@@ -9,9 +9,10 @@ namespace {
 using server::CoreServices;
 
 struct EpochFence : PurgeHooks {
-  uint64_t get_purge_epoch(TableId, Token) const override { return 1; }
+  PurgeEpoch get_purge_epoch(TableId, Token) const override { return PurgeEpoch(1); }
   Result<> admit_mutation(const PartitionKey&, const MutationStamp& stamp) const override {
-    if (stamp.source == MutationSource::client ? admits_client_writes : stamp.purge_epoch == 1) {
+    if (stamp.source == MutationSource::client ? admits_client_writes
+                                               : stamp.purge_epoch == PurgeEpoch(1)) {
       return {};
     }
     return make_error(ErrorCode::conflict, "the mutation precedes the fence");

@@ -71,9 +71,9 @@ class RepairTest : public RepairFixture {
     return count;
   }
 
-  uint64_t get_max_purge_epoch(size_t index) {
+  PurgeEpoch get_max_purge_epoch(size_t index) {
     return run_on_node(index, 0, [&](CoreServices& node) {
-      uint64_t epoch = 0;
+      PurgeEpoch epoch;
       for (const Token token : node.cluster->get_metadata()->get_ring().get_tokens()) {
         epoch = std::max(epoch, node.purge_gate->get_purge_epoch(table_id_, token));
       }
@@ -265,12 +265,12 @@ TEST_F(RepairTest, FailedStepIsReportedAndDoesNotAdvancePurgeState) {
                               return node.purge_gate->get_purge_epoch(table_id_,
                                                                       compute_token(key));
                             }),
-                0);
+                PurgeEpoch());
     }
   }
   restart_node(2);
   ASSERT_OK(synchronize_ring(0));
-  EXPECT_GT(get_max_purge_epoch(2), 0);
+  EXPECT_GT(get_max_purge_epoch(2), PurgeEpoch());
 }
 
 TEST_F(RepairTest, RecoveringReplicaIsNoSourceOfRepair) {

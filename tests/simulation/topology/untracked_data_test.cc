@@ -105,11 +105,12 @@ TEST_F(UntrackedDataTest, UnfinishedPurgeRoundIsNoLossAfterARebuild) {
     const MonotonicTime deadline = get_monotonic_time() + 1s;
     CO_ASSIGN_OR_RETURN(const auto probe,
                         co_await node.rpc->call(peer, convergence::PurgeProbeRequest(), deadline));
-    const convergence::PurgeRaiseRequest request{.process_id = probe.process_id,
-                                                 .topology_epoch = get_topology().epoch,
-                                                 .first_token = kMinToken,
-                                                 .last_token = kMaxToken,
-                                                 .range_state = {.epoch = probe.max_epoch + 1}};
+    const convergence::PurgeRaiseRequest request{
+        .process_id = probe.process_id,
+        .topology_epoch = get_topology().epoch,
+        .first_token = kMinToken,
+        .last_token = kMaxToken,
+        .range_state = {.epoch = probe.max_epoch.get_next()}};
     co_return co_await node.rpc->call(peer, request, deadline);
   }));
   constexpr std::string_view kRebuiltSpans = "widecore_recovery_rebuilt_spans_total";
