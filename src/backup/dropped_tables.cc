@@ -83,7 +83,7 @@ bool apply_loss(DroppedTable& table, const convergence::Loss& loss) {
 
 }  // namespace
 
-std::optional<uint64_t> find_intact_placement_epoch(BackupContext& context) {
+std::optional<MetadataEpoch> find_intact_placement_epoch(BackupContext& context) {
   const BackupServices& services = context.get_services();
   const cluster::Topology& topology = services.cluster.get_metadata()->get_topology();
   if (topology.is_moving_data() || context.recovery.get_status().lost_span_count != 0) {
@@ -153,7 +153,7 @@ Task<Result<>> DroppedTableService::start_service() {
 
 void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadata) {
   const Schema& schema = metadata.get_schema();
-  std::optional<uint64_t> intact_epoch = find_intact_placement_epoch(context_);
+  std::optional<MetadataEpoch> intact_epoch = find_intact_placement_epoch(context_);
   if (intact_epoch != state_.placement_epoch) intact_epoch.reset();
   state_.placement_epoch = metadata.get_topology().placement_epoch;
   const std::vector<TableId> live_ids = list_table_ids(schema);

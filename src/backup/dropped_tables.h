@@ -23,7 +23,7 @@ struct DroppedTable {
   // Has only this table. Present while the snapshot is pending; the stores keep the data meanwhile.
   std::shared_ptr<const Schema> schema;
   // The result of find_intact_placement_epoch() at the drop. A later loss of data resets it.
-  std::optional<uint64_t> intact_placement_epoch;
+  std::optional<MetadataEpoch> intact_placement_epoch;
   std::vector<storage::TokenSpan> lost_spans;  // For SnapshotOrigin::lost_spans.
   WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema, intact_placement_epoch, lost_spans)
 };
@@ -31,7 +31,7 @@ struct DroppedTable {
 // Returns the epoch of the node's ranges, unless it lacks data of them or they are moving. Neither
 // recovery nor a topology change copies a dropped table. The verification of the live tables does
 // not count, because a pending snapshot consults its own witnesses. Core 0 only.
-std::optional<uint64_t> find_intact_placement_epoch(BackupContext& context);
+std::optional<MetadataEpoch> find_intact_placement_epoch(BackupContext& context);
 
 // Tells the stores which tables to discard. It first writes each to a snapshot, which it deletes
 // after dropped_table_retention_s. A crash at any point loses no snapshot.
@@ -62,7 +62,7 @@ class DroppedTableService {
     // The last schema that was examined, from which the drops during a downtime follow.
     Schema schema;
     std::vector<DroppedTable> tables;
-    uint64_t placement_epoch = 0;  // When `schema` was last known to be current.
+    MetadataEpoch placement_epoch;  // When `schema` was last known to be current.
     WIDECORE_FIELDS(schema, tables, placement_epoch)
   };
 

@@ -593,7 +593,7 @@ Task<Result<>> create_dropped_table_snapshot(BackupContext& context,
     return std::ranges::find(dropped_tables.get_tables(), table.table_id, &DroppedTable::table_id);
   };
   const auto check_ranges_are_intact = [&] {
-    const std::optional<uint64_t> intact_epoch = find_entry()->intact_placement_epoch;
+    const std::optional<MetadataEpoch> intact_epoch = find_entry()->intact_placement_epoch;
     return intact_epoch && intact_epoch == find_intact_placement_epoch(context);
   };
   origin.is_intact &= is_data_retained && check_ranges_are_intact();

@@ -98,8 +98,9 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   identity_ = stored.identity;
   identity_.cluster_id = stored.metadata->topology->cluster_id;
   identity_.is_founding = false;
-  co_await record_move(stored.metadata->topology->nodes[local_node_id],
-                       is_new_member || is_metadata_outdated ? 0 : stored.metadata->epoch);
+  co_await record_move(
+      stored.metadata->topology->nodes[local_node_id],
+      is_new_member || is_metadata_outdated ? MetadataEpoch() : stored.metadata->epoch);
   const bool is_move = identity_.has_unfenced_predecessor;
   if (is_move) invalidate_position_file();
   member_ = std::make_unique<Member>(*this, std::move(stored), local_node_id);
@@ -146,7 +147,7 @@ Task<> ClusterController::try_save_identity() {
   if (!saved) log_warning("cannot save the state of the move: {}", saved.error().message);
 }
 
-Task<> ClusterController::record_move(NodeInfo member, Epoch disk_epoch) {
+Task<> ClusterController::record_move(NodeInfo member, MetadataEpoch disk_epoch) {
   const NodeIdentity old_identity = identity_;
   if (!identity_.has_unfenced_predecessor &&
       has_moved(member, identity_, transport_.get_local_address())) {
@@ -166,7 +167,7 @@ Task<Result<>> ClusterController::claim_identity() {
   // This disk tells nothing of a process that ran with another one.
   if (identity_.predecessor_epoch &&
       identity_.claim_version != tracker.get_superseded_claim_version()) {
-    identity_.predecessor_epoch = 0;
+    identity_.predecessor_epoch = MetadataEpoch();
   }
   identity_.claim_version = tracker.get_claim_version();
   co_await try_save_identity();
@@ -194,7 +195,7 @@ Task<std::set<NodeId>> ClusterController::list_nodes_banned_by_predecessor() {
   const auto list_nodes = [this] {
     std::set<NodeId> nodes;
     for (const auto& [id, suspension] : member_->replica.get_topology().suspensions) {
-      if (suspension.epoch != 0 && suspension.epoch <= identity_.predecessor_epoch)
+      if (suspension.epoch != MetadataEpoch() && suspension.epoch <= identity_.predecessor_epoch)
         nodes.insert(id);
     }
     return nodes;
@@ -211,7 +212,7 @@ Task<Result<>> ClusterController::announce_start() {
     co_await member_->failure_detector.announce_liveness(Liveness::up);
     co_await tracker.wait_for_exchanges();
     co_await record_move(member_->replica.get_topology().nodes[member_->raft.get_local_node_id()],
-                         /*disk_epoch=*/0);
+                         /*disk_epoch=*/MetadataEpoch());
     CO_RETURN_IF_ERROR(co_await take_over_identity());
     if (address_digest == member_->replica.get_address_claims().get_digest()) break;
   }
@@ -228,7 +229,7 @@ std::vector<SocketAddress> ClusterController::list_voter_addresses() const {
   return addresses;
 }
 
-Task<Result<>> ClusterController::fetch_metadata(rpc::Endpoint source, Epoch epoch,
+Task<Result<>> ClusterController::fetch_metadata(rpc::Endpoint source, MetadataEpoch epoch,
                                                  MonotonicTime deadline) {
   if (!member_)
     co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");

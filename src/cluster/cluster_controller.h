@@ -23,7 +23,7 @@ class ClusterController {
   Task<Result<>> start(std::vector<ClusterService*> services_by_core);
 
   // Errors: not_ready, timeout.
-  Task<Result<>> fetch_metadata(rpc::Endpoint source, Epoch epoch, MonotonicTime deadline);
+  Task<Result<>> fetch_metadata(rpc::Endpoint source, MetadataEpoch epoch, MonotonicTime deadline);
   // See the functions of ClusterService with these names.
   StartProgress& get_start_progress() { return start_progress_; }
   Task<Result<>> change_schema(const SchemaChange& change, const SchemaPrecondition& precondition,
@@ -38,7 +38,7 @@ class ClusterController {
   std::vector<std::string> list_problems() const;
   bool has_failing_save() const { return storage_.has_failing_save(); }
 
-  Epoch get_saved_epoch() const { return member_->replica.get_saved_epoch(); }
+  MetadataEpoch get_saved_epoch() const { return member_->replica.get_saved_epoch(); }
   LogClient& get_log_client() { return member_->log_client; }
   FailureDetector& get_failure_detector() { return member_->failure_detector; }
   ConsensusStatus get_consensus_status() const;
@@ -66,7 +66,7 @@ class ClusterController {
   std::vector<SocketAddress> list_voter_addresses() const;
   // Saves in `identity_` whether an earlier process of `member` needs a fence. That process had the
   // metadata of `disk_epoch`.
-  Task<> record_move(NodeInfo member, Epoch disk_epoch);
+  Task<> record_move(NodeInfo member, MetadataEpoch disk_epoch);
   Task<> try_save_identity();
   // These call AddressTracker::claim_identity() and, if needed, fence_predecessor(), and save the
   // result.

@@ -91,7 +91,7 @@ std::shared_ptr<const ReplicaMap> Topology::place_replicas(
   return std::make_shared<ReplicaMap>(ring, settings, options);
 }
 
-ClusterMetadata::ClusterMetadata(Epoch epoch, std::shared_ptr<const Schema> schema,
+ClusterMetadata::ClusterMetadata(MetadataEpoch epoch, std::shared_ptr<const Schema> schema,
                                  std::shared_ptr<const Topology> topology, NodeId local_node_id)
     : epoch_(epoch),
       schema_(std::move(schema)),

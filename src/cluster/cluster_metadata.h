@@ -15,9 +15,6 @@
 
 namespace widecore::cluster {
 
-// The index of an entry of the metadata log.
-using Epoch = uint64_t;
-
 enum class MemberState : uint8_t {
   normal,
   joining,
@@ -83,10 +80,10 @@ enum class TransitionStage : uint8_t {
 
 // A join, a decommission, a removal, a replacement or a change of replication factor.
 struct Transition {
-  Epoch start_epoch = 0;
+  MetadataEpoch start_epoch;
   // Changes whenever the next placement may give a node a range that it did not give it before.
-  Epoch plan_epoch = 0;
-  Epoch stage_epoch = 0;  // Changes whenever the nodes must perform the stage again.
+  MetadataEpoch plan_epoch;
+  MetadataEpoch stage_epoch;  // Changes whenever the nodes must perform the stage again.
   TransitionStage stage = TransitionStage::copy;
   // The current settings of a keyspace whose schema already has the next ones.
   NameMap<ReplicationSettings> old_replication;
@@ -106,13 +103,13 @@ struct MissedRange {
 // verification of its neighbors' disks, can therefore proceed without it.
 struct Suspension {
   std::vector<MissedRange> missed_ranges;
-  Epoch epoch = 0;  // Of the entry that began it, or 0 before Feature::strict_verification.
+  MetadataEpoch epoch;  // Of the entry that began it, or 0 before Feature::strict_verification.
   WIDECORE_FIELDS(missed_ranges, epoch)
 };
 
 // The nodes, and the settings that are fixed when the cluster is founded.
 struct Topology {
-  Epoch epoch = 0;  // Of the last change.
+  MetadataEpoch epoch;  // Of the last change.
   Uuid cluster_id;
   std::string cluster_name;
   uint32_t ignore_msb = 0;
@@ -120,7 +117,7 @@ struct Topology {
   std::vector<NodeInfo> nodes;  // Indexed by NodeId.
   std::optional<Transition> transition;
   std::map<NodeId, Suspension> suspensions;
-  Epoch placement_epoch = 0;       // Of the last change that may have affected a ReplicaMap.
+  MetadataEpoch placement_epoch;   // Of the last change that may have affected a ReplicaMap.
   uint32_t replica_groupings = 0;  // 0 in a cluster that was founded without replica groups.
   // `regrouping` only while is_moving_data(). It stays `ungrouped` if `replica_groupings` is 0.
   TokenGrouping token_grouping = TokenGrouping::ungrouped;
@@ -153,13 +150,13 @@ struct Topology {
 // The schema and the ring at one epoch. It is immutable, and belongs to one core.
 class ClusterMetadata {
  public:
-  ClusterMetadata(Epoch epoch, std::shared_ptr<const Schema> schema,
+  ClusterMetadata(MetadataEpoch epoch, std::shared_ptr<const Schema> schema,
                   std::shared_ptr<const Topology> topology, NodeId local_node_id);
   // Completes the construction, and yields between the ring and each replica map. It shares those
   // of `previous`, which may be null, if that has the same topology.
   Task<> compute_placement(const ClusterMetadata* previous);
 
-  Epoch get_epoch() const { return epoch_; }
+  MetadataEpoch get_epoch() const { return epoch_; }
   const Schema& get_schema() const { return *schema_; }
   const Topology& get_topology() const { return *topology_; }
   const std::shared_ptr<const Schema>& share_schema() const { return schema_; }
@@ -183,7 +180,7 @@ class ClusterMetadata {
   std::shared_ptr<const ReplicaMap> find_replica_map(std::string_view keyspace) const;
 
  private:
-  Epoch epoch_;
+  MetadataEpoch epoch_;
   std::shared_ptr<const Schema> schema_;
   std::shared_ptr<const Topology> topology_;
   NodeId local_node_id_;

@@ -92,16 +92,18 @@ Task<Result<>> ClusterService::catch_up_with_any_node(std::vector<NodeId> nodes)
       [&] { return controller_->get_log_client().catch_up_with_any_node(nodes); });
 }
 
-Task<Result<>> ClusterService::fetch_metadata(rpc::Endpoint source, Epoch epoch,
+Task<Result<>> ClusterService::fetch_metadata(rpc::Endpoint source, MetadataEpoch epoch,
                                               MonotonicTime deadline) {
   return run_on_controller_core([this, source, epoch, deadline] {
     return controller_->fetch_metadata(source, epoch, deadline);
   });
 }
 
-Epoch ClusterService::get_saved_epoch() const { return owned_controller_->get_saved_epoch(); }
+MetadataEpoch ClusterService::get_saved_epoch() const {
+  return owned_controller_->get_saved_epoch();
+}
 
-Task<bool> ClusterService::wait_for_epoch(Epoch epoch, MonotonicTime deadline) const {
+Task<bool> ClusterService::wait_for_epoch(MetadataEpoch epoch, MonotonicTime deadline) const {
   while (metadata_ == nullptr || metadata_->get_epoch() < epoch) {
     if (!co_await metadata_changed_.wait_until(deadline)) co_return false;
   }

@@ -120,17 +120,17 @@ class ClusterService {
   // Completes when all local cores have `epoch`, which `source`, a core 0, has. It needs neither
   // the metadata quorum nor a writable disk. Concurrent calls share fetches.
   // Errors: timeout. not_ready: the node is starting.
-  Task<Result<>> fetch_metadata(rpc::Endpoint source, Epoch epoch, MonotonicTime deadline);
+  Task<Result<>> fetch_metadata(rpc::Endpoint source, MetadataEpoch epoch, MonotonicTime deadline);
   // A restart does not revert this epoch. On a full or slow disk it is behind get_metadata(). Core
   // 0.
-  Epoch get_saved_epoch() const;
+  MetadataEpoch get_saved_epoch() const;
   // Returns the metadata with which the process started, and null in later calls. Core 0.
   std::shared_ptr<const ClusterMetadata> take_initial_metadata() {
     return std::move(initial_metadata_);
   }
 
   // Returns false if this core does not have `epoch` by `deadline`.
-  Task<bool> wait_for_epoch(Epoch epoch, MonotonicTime deadline) const;
+  Task<bool> wait_for_epoch(MetadataEpoch epoch, MonotonicTime deadline) const;
 
   // Tells the peers that this node is now `serving`, or `down` because it is about to stop. It
   // waits for the reachable neighbours, for at most probe_timeout.

@@ -49,7 +49,7 @@ struct RaftMessage {
 
 struct WitnessResponse {
   uint64_t state_version = 0;
-  Epoch epoch = 0;
+  MetadataEpoch epoch;
   // The responder takes part, and can have missed no commit. See VoterFailureTracker.
   bool is_verified = false;
   std::pair<raft::Term, raft::LogIndex> log_end{};
@@ -76,7 +76,7 @@ struct WitnessRequest {
 };
 
 struct RaftPauseResponse {
-  Epoch epoch = 0;
+  MetadataEpoch epoch;
   raft::PersistentState state;
   WIDECORE_FIELDS(epoch, state)
 };
@@ -102,7 +102,7 @@ struct FetchRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(3);
   using Response = LogUpdate;
 
-  Epoch known_epoch = 0;
+  MetadataEpoch known_epoch;
   WIDECORE_FIELDS(known_epoch)
 };
 
@@ -111,7 +111,7 @@ struct BarrierRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(4);
   using Response = LogUpdate;
 
-  Epoch known_epoch = 0;
+  MetadataEpoch known_epoch;
   WIDECORE_FIELDS(known_epoch)
 };
 
@@ -120,7 +120,7 @@ struct ProposalRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(5);
   using Response = LogUpdate;
 
-  Epoch known_epoch = 0;
+  MetadataEpoch known_epoch;
   std::string command;
   WIDECORE_FIELDS(known_epoch, command)
 };
@@ -178,7 +178,7 @@ struct JoinRequest {
 };
 
 struct AddressResponse {
-  Epoch epoch = 0;
+  MetadataEpoch epoch;
   std::vector<AddressClaim> claims;
   bool is_probed_node_running = false;
   // The responder is the member that `claims` have at its address, and a restart keeps `claims`.
@@ -191,7 +191,7 @@ struct AddressRequest {
   static constexpr rpc::Verb kVerb = make_control_verb(21);
   using Response = AddressResponse;
 
-  Epoch epoch = 0;
+  MetadataEpoch epoch;
   std::vector<AddressClaim> claims;
   // Asks whether a process other than the sender runs as this node.
   std::optional<NodeId> probed_node;
@@ -215,7 +215,7 @@ struct GossipEntry {
 struct GossipMessage {
   static constexpr rpc::Verb kVerb = make_control_verb(7);
 
-  Epoch epoch = 0;  // The sender can supply the log up to it.
+  MetadataEpoch epoch;  // The sender can supply the log up to it.
   std::vector<GossipEntry> entries;
   uint64_t address_digest = 0;  // Of the sender's address claims.
   WIDECORE_FIELDS(epoch, entries, address_digest)

@@ -22,7 +22,7 @@ std::vector<NodeId> select_live_replicas(const cluster::ClusterService& cluster,
 
 }  // namespace
 
-Task<Result<>> fetch_later_schema(cluster::ClusterService& cluster, uint64_t refused_epoch,
+Task<Result<>> fetch_later_schema(cluster::ClusterService& cluster, MetadataEpoch refused_epoch,
                                   Error error) {
   if (const Result<> status = co_await cluster.catch_up_with_voters(); !status) {
     // Drivers try another node after Unavailable, but not after Invalid.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "model/ids.h"
 #include "runtime/task.h"
 
 namespace widecore {
@@ -23,7 +24,7 @@ inline std::unexpected<Error> mark_schema_dependent(std::unexpected<Error> failu
 // Fetches the metadata after a request has failed with `error` at `refused_epoch` or later.
 // Succeeds if there is a later epoch, with which the request should be tried again.
 // Errors: `error`. unavailable: the node cannot tell whether its schema is current.
-Task<Result<>> fetch_later_schema(cluster::ClusterService& cluster, uint64_t refused_epoch,
+Task<Result<>> fetch_later_schema(cluster::ClusterService& cluster, MetadataEpoch refused_epoch,
                                   Error error);
 
 // Completes when this node has every RENAME that has succeeded in the keyspace of `replica_map`.

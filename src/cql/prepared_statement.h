@@ -14,7 +14,7 @@ struct PreparedStatement {
   std::shared_ptr<const StatementPlan> plan;
   // One for each of `plan->tables`; null for a system table.
   std::vector<std::shared_ptr<const ReplicaMap>> replica_maps;
-  uint64_t metadata_epoch = 0;
+  MetadataEpoch metadata_epoch;
   std::string id;       // Empty unless a client has prepared the statement.
   std::string summary;  // See summarize_statement(). It is set together with `id`.
   StatementIdKind id_kind = StatementIdKind::stable;

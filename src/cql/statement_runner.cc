@@ -16,7 +16,7 @@ Task<Result<>> StatementRunner::run_replan_loop(
     absl::FunctionRef<Task<Result<>>(RequestContext)> execute, FailedExecution first,
     Response& response) {
   Result<> status = std::unexpected(std::move(first.error));
-  uint64_t refused_epoch = first.metadata_epoch;
+  MetadataEpoch refused_epoch = first.metadata_epoch;
   MonotonicTime deadline = kNoDeadline;
   WriteOutcome outcome = WriteOutcome::not_applied;
   protocol::OperationKind operation = response.error_context.operation;

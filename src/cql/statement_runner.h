@@ -22,7 +22,7 @@ class StatementRunner {
   // The first execution of a request, which needs no runner unless it fails.
   struct FailedExecution {
     Error error;
-    uint64_t metadata_epoch = 0;  // At its start.
+    MetadataEpoch metadata_epoch;  // At its start.
     ArrivalInterval arrival;
   };
 

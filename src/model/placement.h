@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/serialization.h"
+#include "model/ids.h"
 #include "model/token.h"
 
 // Maps tokens to replicas as CQL drivers do, except as TokenGrouping describes. Used by the server
@@ -134,7 +135,7 @@ class ReplicaMap;
 
 // What distinguishes the server's maps from a driver's.
 struct ReplicaMapOptions {
-  uint64_t version = 0;                // The epoch of the topology.
+  MetadataEpoch version;               // The epoch of the topology.
   std::vector<NodeId> excluded_nodes;  // Their tokens only divide ranges.
   // The placement to which ranges are moving, on the same ring. Writes need a quorum in both.
   std::shared_ptr<const ReplicaMap> next_placement;
@@ -158,7 +159,7 @@ class ReplicaMap {
   }
   const TokenRing& get_ring() const { return *ring_; }
   const ReplicationSettings& get_settings() const { return settings_; }
-  uint64_t get_version() const { return options_.version; }
+  MetadataEpoch get_version() const { return options_.version; }
   // Null unless ranges are moving.
   const ReplicaMap* get_next_placement() const { return options_.next_placement.get(); }
   bool are_reads_joint() const { return options_.are_reads_joint; }

@@ -49,7 +49,7 @@ ForwardingHandler::ForwardingHandler(rpc::RpcService& rpc, cluster::ClusterServi
 // forwarding the request again ends.
 Task<Result<std::shared_ptr<const ReplicaMap>>> ForwardingHandler::find_replica_map(
     const PartitionKey& key, const ForwardedRequest& request) {
-  const uint64_t sender_version = request.placement_version;
+  const MetadataEpoch sender_version = request.placement_version;
   if (cluster_.get_metadata() == nullptr) {
     co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");
   }
@@ -89,7 +89,7 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
       request.has_blocking_read_repair,
       request.creation_time,
       nullptr,
-      request.schema_epoch.value_or(0),
+      request.schema_epoch.value_or(MetadataEpoch()),
       request.is_replay,
       request.required_replica_mask};
   ByteReader reader(request.operation);

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "model/cell.h"
 #include "model/consistency_level.h"
+#include "model/ids.h"
 #include "runtime/clock.h"
 
 namespace widecore::replication {
@@ -45,7 +46,7 @@ struct RequestOptions {
   RequestTrace* trace = nullptr;
   // The epoch of the metadata from which the request took its table definition. With 0, a dropped
   // column does not refuse the request.
-  uint64_t schema_epoch = 0;
+  MetadataEpoch schema_epoch;
   // Set for a write that completes a logged batch. See MutationStamp::is_replayed.
   bool is_replay = false;
   // If not 0, the request needs exactly the replicas whose indexes in ReplicaMap::get_replicas()

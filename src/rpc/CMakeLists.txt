@@ -1,1 +1,1 @@
-add_widecore_module(rpc widecore_base widecore_runtime widecore_security)
+add_widecore_module(rpc widecore_base widecore_model widecore_runtime widecore_security)

@@ -164,8 +164,8 @@ class Connection {
 
   uint64_t sent_address_revision_ = 0;
   LogHistory remote_history_;
-  uint64_t sent_history_epoch_ = 0;
-  uint64_t compared_history_epoch_ = 0;  // The local one at the last comparison.
+  MetadataEpoch sent_history_epoch_;
+  MetadataEpoch compared_history_epoch_;  // The local one at the last comparison.
   bool has_history_conflict_ = false;
 
   // Liveness counts timer ticks and not time, so that a pause of this process expires nothing.

@@ -7,7 +7,7 @@
 namespace widecore::rpc {
 namespace {
 
-std::optional<uint64_t> find_hash(const LogHistory& history, uint64_t epoch) {
+std::optional<uint64_t> find_hash(const LogHistory& history, MetadataEpoch epoch) {
   const auto next =
       std::ranges::upper_bound(history.segments, epoch, {}, &LogHistory::Segment::first_epoch);
   if (next == history.segments.begin()) return std::nullopt;
@@ -23,7 +23,7 @@ bool is_recovered_prefix(const LogHistory& prefix, const LogHistory& history) {
 
 }  // namespace
 
-void LogHistory::start_segment(uint64_t first_epoch, uint64_t leader_nonce) {
+void LogHistory::start_segment(MetadataEpoch first_epoch, uint64_t leader_nonce) {
   const uint64_t previous_hash = segments.empty() ? 0 : segments.back().hash;
   if (segments.size() == kMaxSegmentCount) segments.erase(segments.begin());
   segments.push_back(
@@ -32,7 +32,7 @@ void LogHistory::start_segment(uint64_t first_epoch, uint64_t leader_nonce) {
 }
 
 bool LogHistory::conflicts_with(const LogHistory& other) const {
-  const uint64_t common_epoch = std::min(epoch, other.epoch);
+  const MetadataEpoch common_epoch = std::min(epoch, other.epoch);
   const std::optional<uint64_t> hash = find_hash(*this, common_epoch);
   const std::optional<uint64_t> other_hash = find_hash(other, common_epoch);
   return hash && other_hash && hash != other_hash && !is_recovered_prefix(*this, other) &&

@@ -86,7 +86,7 @@ class TableClient {
   replication::Coordinator& coordinator_;
   const TableSchema& table_;
   const std::shared_ptr<const ReplicaMap> replica_map_;
-  const cluster::Epoch schema_epoch_;
+  const MetadataEpoch schema_epoch_;
 };
 
 std::shared_ptr<const TableSchema> find_unfinished_table(const Schema& schema) {

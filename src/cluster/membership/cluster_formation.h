@@ -14,7 +14,7 @@
 namespace widecore::cluster {
 
 // The epoch of a founder's state.
-inline constexpr Epoch kFirstEpoch = 1;
+inline constexpr MetadataEpoch kFirstEpoch{1};
 
 // Errors: invalid_configuration: `identity` has another cluster than ClusterOptions::cluster_id.
 Result<> check_cluster_id(const ClusterOptions& options, const NodeIdentity& identity);

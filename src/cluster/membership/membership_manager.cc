@@ -275,14 +275,14 @@ Task<Result<>> MembershipManager::admit_waiting_nodes() {
     if (request.feature_level >= kLatestFeatureLevel) continue;
     // An entry that is not yet applied may end the upgrade. Nothing yields before the append.
     const Result<MetadataState> state = raft_.compute_log_end_state();
-    if (!state || state->epoch != raft_.get_server().get_log().get_last_index() ||
+    if (!state || state->epoch.get_value() != raft_.get_server().get_log().get_last_index() ||
         !check_admissible(request, *state)) {
       co_return Result<>();
     }
   }
   if (replaces_tokens) {
     // The command must directly follow a state without tables. It is proposed without yielding.
-    if (raft_.get_server().get_log().get_last_index() != replica_.get_epoch() ||
+    if (raft_.get_server().get_log().get_last_index() != replica_.get_epoch().get_value() ||
         has_tables(*replica_.get_state().schema)) {
       co_return Result<>();
     }
@@ -305,7 +305,8 @@ Task<> MembershipManager::run_voter_loop() {
     co_await sleep_for(std::ssize(replica_.get_topology().nodes) * kVoterCheckPeriodPerNode);
     const raft::RaftServer& server = raft_.get_server();
     // With an older topology, a new voter would look like the lost incarnation of a node.
-    if (!server.can_change_configuration() || replica_.get_epoch() < server.get_commit_index()) {
+    if (!server.can_change_configuration() ||
+        replica_.get_epoch() < MetadataEpoch(server.get_commit_index())) {
       continue;
     }
     const auto configuration = plan_configuration_change(

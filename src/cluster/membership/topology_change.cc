@@ -187,7 +187,8 @@ Result<> apply_change(Topology& topology, MetadataVersion& version, const Suspen
   const bool records_epoch = is_feature_enabled(*version.schema, Feature::strict_verification);
   for (const NodeId id : change.nodes) {
     RETURN_IF_ERROR(check_is_participant(topology, id));
-    topology.suspensions.try_emplace(id, Suspension{.epoch = records_epoch ? topology.epoch : 0});
+    topology.suspensions.try_emplace(
+        id, Suspension{.epoch = records_epoch ? topology.epoch : MetadataEpoch()});
   }
   if (topology.transition) topology.transition->stage_epoch = topology.epoch;
   return check_ranges_can_move(topology, *version.schema);
@@ -240,7 +241,7 @@ Result<> apply_change(Topology& topology, MetadataVersion& version, const GroupT
   return start_transition(topology);
 }
 
-std::optional<Epoch> find_required_topology_epoch(const TopologyChange& change) {
+std::optional<MetadataEpoch> find_required_topology_epoch(const TopologyChange& change) {
   if (const auto* suspension = std::get_if<SuspendNodes>(&change))
     return suspension->topology_epoch;
   if (const auto* grouping = std::get_if<GroupTokens>(&change)) return grouping->topology_epoch;
@@ -255,7 +256,7 @@ bool affects_placement(const TopologyChange& change) {
          !std::holds_alternative<RecordAddressClaim>(change);
 }
 
-std::shared_ptr<Topology> copy_topology(const MetadataVersion& current, Epoch epoch,
+std::shared_ptr<Topology> copy_topology(const MetadataVersion& current, MetadataEpoch epoch,
                                         bool changes_placement = true) {
   auto topology = std::make_shared<Topology>(*current.topology);
   topology->epoch = epoch;
@@ -286,7 +287,7 @@ std::unexpected<Error> refuse_replication_change(std::string_view keyspace) {
 Result<std::shared_ptr<const Topology>> change_replication(const MetadataVersion& current,
                                                            const KeyspaceSchema& keyspace,
                                                            const ReplicationSettings& settings,
-                                                           Epoch epoch) {
+                                                           MetadataEpoch epoch) {
   if (keyspace.tables.empty() || keyspace.replication == settings) return current.topology;
   if (current.topology->transition) return refuse_replication_change(keyspace.name);
   const auto ring = current.topology->make_ring();
@@ -371,8 +372,8 @@ bool has_tables(const Schema& schema) {
 }
 
 Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
-                                              const TopologyChange& change, Epoch epoch) {
-  if (const std::optional<Epoch> required_epoch = find_required_topology_epoch(change);
+                                              const TopologyChange& change, MetadataEpoch epoch) {
+  if (const std::optional<MetadataEpoch> required_epoch = find_required_topology_epoch(change);
       required_epoch && required_epoch != current.topology->epoch) {
     return make_error(ErrorCode::conflict, "the topology of epoch {} is outdated", *required_epoch);
   }
@@ -385,7 +386,7 @@ Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
 }
 
 Result<MetadataVersion> apply_schema_change(const MetadataVersion& current,
-                                            const SchemaChange& change, Epoch epoch) {
+                                            const SchemaChange& change, MetadataEpoch epoch) {
   ASSIGN_OR_RETURN(Schema schema, apply_schema_change(*current.schema, change));
   record_type_changes(*current.schema, schema);
   MetadataVersion version{std::make_shared<const Schema>(std::move(schema)), current.topology};
@@ -432,7 +433,7 @@ bool can_admit_nodes(const Topology& topology, bool is_replacement) {
 // A further node in the next ring only takes ranges from the others, so their plan stays valid.
 Result<MetadataVersion> apply_admission(const MetadataVersion& current,
                                         const std::vector<NodeInfo>& nodes,
-                                        const std::vector<NodeId>& replaced, Epoch epoch) {
+                                        const std::vector<NodeId>& replaced, MetadataEpoch epoch) {
   const std::shared_ptr<Topology> topology = copy_topology(current, epoch);
   const size_t member_count = topology->nodes.size();
   const bool is_growing =

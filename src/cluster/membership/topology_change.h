@@ -23,13 +23,13 @@ struct RemoveNodes {
 
 // Ends the stage that began at `stage_epoch`. Every participant must have completed it.
 struct AdvanceTransition {
-  Epoch stage_epoch = 0;
+  MetadataEpoch stage_epoch;
   WIDECORE_FIELDS(stage_epoch)
 };
 
 // Returns to the old placement. Joining nodes are removed.
 struct CancelTransition {
-  Epoch start_epoch = 0;
+  MetadataEpoch start_epoch;
   WIDECORE_FIELDS(start_epoch)
 };
 
@@ -37,7 +37,7 @@ struct CancelTransition {
 struct SuspendNodes {
   std::vector<NodeId> nodes;
   // The Topology::epoch that the command requires. Without one, it requires a transition.
-  std::optional<Epoch> topology_epoch{};
+  std::optional<MetadataEpoch> topology_epoch{};
   WIDECORE_FIELDS(nodes, topology_epoch)
 };
 
@@ -45,7 +45,7 @@ struct SuspendNodes {
 // has durably recorded its missed ranges.
 struct ResumeNode {
   NodeId node = 0;
-  Epoch placement_epoch = 0;
+  MetadataEpoch placement_epoch;
   WIDECORE_FIELDS(node, placement_epoch)
 };
 
@@ -77,7 +77,7 @@ struct RecordMachineFingerprint {
 
 // Starts the transition from TokenGrouping::ungrouped to TokenGrouping::grouped.
 struct GroupTokens {
-  Epoch topology_epoch = 0;  // The Topology::epoch at which the proposer found all nodes up.
+  MetadataEpoch topology_epoch;  // The Topology::epoch at which the proposer found all nodes up.
   WIDECORE_FIELDS(topology_epoch)
 };
 
@@ -101,12 +101,12 @@ bool has_tables(const Schema& schema);
 //         invalid_argument: the change would lose data or replicas, or names no member.
 //         unavailable: the transition needs a node that is down.
 Result<MetadataVersion> apply_topology_change(const MetadataVersion& current,
-                                              const TopologyChange& change, Epoch epoch);
+                                              const TopologyChange& change, MetadataEpoch epoch);
 
 // Like apply_schema_change(), and starts a transition if tables get other replicas.
 // Errors also: invalid_configuration: that is not possible now, or not for this change.
 Result<MetadataVersion> apply_schema_change(const MetadataVersion& current,
-                                            const SchemaChange& change, Epoch epoch);
+                                            const SchemaChange& change, MetadataEpoch epoch);
 
 // The rules that a proposer checks before it proposes the change from `current` to `next`. Older
 // versions apply the log without them.
@@ -123,6 +123,6 @@ bool can_admit_nodes(const Topology& topology, bool is_replacement);
 // moves data or if nodes are `replaced`. Errors: as apply_topology_change().
 Result<MetadataVersion> apply_admission(const MetadataVersion& current,
                                         const std::vector<NodeInfo>& nodes,
-                                        const std::vector<NodeId>& replaced, Epoch epoch);
+                                        const std::vector<NodeId>& replaced, MetadataEpoch epoch);
 
 }  // namespace widecore::cluster

@@ -50,7 +50,7 @@ struct PeerFetches {
 
 Task<> fetch_from_peer(MetadataReplica& replica, rpc::Endpoint peer,
                        std::shared_ptr<PeerFetches> fetches) {
-  if (co_await replica.fetch_epoch(peer, std::numeric_limits<Epoch>::max())) {
+  if (co_await replica.fetch_epoch(peer, std::numeric_limits<MetadataEpoch>::max())) {
     ++fetches->success_count;
   }
   --fetches->pending_count;
@@ -325,7 +325,7 @@ Task<Result<>> LogClient::apply_committed_entries(MonotonicTime deadline) {
   co_return Result<>();
 }
 
-bool LogClient::is_committed_after(Epoch epoch, MonotonicTime time) const {
+bool LogClient::is_committed_after(MetadataEpoch epoch, MonotonicTime time) const {
   return std::ranges::any_of(barrier_start_times_, [&](const auto& barrier) {
     return barrier.first < epoch && barrier.second >= time;
   });
@@ -378,7 +378,7 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
   }
   CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
   // Entries that are applied while `check` waits are concurrent with the command.
-  const Epoch base_epoch = replica_.get_epoch();
+  const MetadataEpoch base_epoch = replica_.get_epoch();
   if (check) CO_RETURN_IF_ERROR(co_await check());
   const MetadataState& state = replica_.get_state();
   // The barrier makes a rejection linearizable without an entry.

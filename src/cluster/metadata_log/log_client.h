@@ -57,7 +57,7 @@ class LogClient {
   Task<> try_raise_feature_level();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
   // Whether a barrier has shown that the entry `epoch` was not committed yet at `time`.
-  bool is_committed_after(Epoch epoch, MonotonicTime time) const;
+  bool is_committed_after(MetadataEpoch epoch, MonotonicTime time) const;
   Task<Result<ChangeOutcome>> decide_schema_change(const SchemaChange& change,
                                                    const SchemaPrecondition& precondition,
                                                    StatementOrigin origin, MonotonicTime deadline);
@@ -81,7 +81,7 @@ class LogClient {
   SchemaBarrier schema_barrier_{transport_, replica_, failure_detector_};
   std::optional<rpc::Endpoint> last_leader_;
   // By the local epoch at its end, the start of the latest barrier.
-  std::map<Epoch, MonotonicTime> barrier_start_times_;
+  std::map<MetadataEpoch, MonotonicTime> barrier_start_times_;
   // With one change at a time from each node, an outcome is rarely evicted before it is read.
   Semaphore change_mutex_{1};
 };

@@ -42,7 +42,7 @@ MetadataReplica::MetadataReplica(MetadataState state,
 void MetadataReplica::start(Listener listener) {
   listener_ = std::move(listener);
   register_metric_function("widecore_metadata_epoch", "The last applied index of the metadata log.",
-                           [this] { return static_cast<double>(published_epoch_); });
+                           [this] { return static_cast<double>(published_epoch_.get_value()); });
   transport_.register_call_handler<FetchRequest>(
       [this](rpc::Endpoint, FetchRequest request) -> Task<Result<LogUpdate>> {
         co_return make_update(request.known_epoch);
@@ -62,7 +62,7 @@ void MetadataReplica::install_state(MetadataState state) {
 
 void MetadataReplica::apply_entries(std::span<const raft::LogEntry> entries) {
   for (const raft::LogEntry& entry : entries) {
-    if (entry.index != state_.epoch + 1) continue;
+    if (entry.index != state_.get_next_index()) continue;
     const MetadataVersion old_version{state_.schema, state_.topology};
     if (const Result<> result = state_.apply_entry(entry); !result) {
       log_error("cannot apply entry {} of the metadata log, which may need a newer version: {}",
@@ -104,14 +104,14 @@ Task<> MetadataReplica::merge_address_claims(std::vector<AddressClaim> claims) {
   while (published_address_revision_ < revision) co_await epoch_changed_.wait();
 }
 
-LogUpdate MetadataReplica::make_update(Epoch known_epoch) const {
+LogUpdate MetadataReplica::make_update(MetadataEpoch known_epoch) const {
   if (known_epoch >= state_.epoch) return {};
   const auto missing_count = static_cast<ptrdiff_t>(state_.epoch - known_epoch);
   if (missing_count > std::ssize(recent_entries_)) return {.state = state_};
   return {.entries = {recent_entries_.end() - missing_count, recent_entries_.end()}};
 }
 
-Task<Result<>> MetadataReplica::fetch_epoch(rpc::Endpoint source, Epoch epoch) {
+Task<Result<>> MetadataReplica::fetch_epoch(rpc::Endpoint source, MetadataEpoch epoch) {
   if (epoch <= state_.epoch) co_return Result<>();
   CO_ASSIGN_OR_RETURN(LogUpdate update,
                       co_await transport_.call(source, FetchRequest{state_.epoch}, kFetchTimeout));
@@ -119,7 +119,7 @@ Task<Result<>> MetadataReplica::fetch_epoch(rpc::Endpoint source, Epoch epoch) {
   co_return Result<>();
 }
 
-Task<Result<>> MetadataReplica::fetch_and_publish(rpc::Endpoint source, Epoch epoch,
+Task<Result<>> MetadataReplica::fetch_and_publish(rpc::Endpoint source, MetadataEpoch epoch,
                                                   MonotonicTime deadline) {
   while (state_.epoch < epoch && get_monotonic_time() < deadline) {
     if (shared_fetch_sources_.insert(source).second) spawn(run_shared_fetch(source, epoch));
@@ -128,14 +128,14 @@ Task<Result<>> MetadataReplica::fetch_and_publish(rpc::Endpoint source, Epoch ep
   co_return co_await wait_until_published(epoch, deadline);
 }
 
-Task<> MetadataReplica::run_shared_fetch(rpc::Endpoint source, Epoch epoch) {
+Task<> MetadataReplica::run_shared_fetch(rpc::Endpoint source, MetadataEpoch epoch) {
   static_cast<void>(co_await fetch_epoch(source, epoch));
   if (state_.epoch < epoch) co_await sleep_for(kFetchRetryDelay);
   shared_fetch_sources_.erase(source);
   epoch_changed_.notify_all();
 }
 
-void MetadataReplica::request_epoch(const rpc::Endpoint& source, Epoch epoch) {
+void MetadataReplica::request_epoch(const rpc::Endpoint& source, MetadataEpoch epoch) {
   if (epoch <= state_.epoch || (next_fetch_ && epoch < next_fetch_->epoch)) return;
   next_fetch_ = {source, epoch};
   if (Semaphore::Permit permit = background_fetch_mutex_.try_acquire()) {
@@ -155,16 +155,16 @@ Task<> MetadataReplica::wait_for_requested_epoch() {
       co_await wait_until_published(state_.epoch, get_monotonic_time() + kFetchTimeout));
 }
 
-Task<Result<>> MetadataReplica::wait_until_applied(Epoch epoch, MonotonicTime deadline) {
+Task<Result<>> MetadataReplica::wait_until_applied(MetadataEpoch epoch, MonotonicTime deadline) {
   return wait_for_epoch(state_.epoch, epoch, deadline);
 }
 
-Task<Result<>> MetadataReplica::wait_until_published(Epoch epoch, MonotonicTime deadline) {
+Task<Result<>> MetadataReplica::wait_until_published(MetadataEpoch epoch, MonotonicTime deadline) {
   return wait_for_epoch(published_epoch_, epoch, deadline);
 }
 
-Task<Result<>> MetadataReplica::wait_for_epoch(const Epoch& current_epoch, Epoch epoch,
-                                               MonotonicTime deadline) {
+Task<Result<>> MetadataReplica::wait_for_epoch(const MetadataEpoch& current_epoch,
+                                               MetadataEpoch epoch, MonotonicTime deadline) {
   while (current_epoch < epoch) {
     if (!co_await epoch_changed_.wait_until(deadline)) {
       co_return make_error(ErrorCode::timeout, "timed out at metadata epoch {}, waiting for {}",

@@ -31,8 +31,8 @@ class MetadataReplica {
   // The newest committed state known here. It may not be published yet.
   const MetadataState& get_state() const { return state_; }
   const Topology& get_topology() const { return *state_.topology; }
-  Epoch get_epoch() const { return state_.epoch; }
-  Epoch get_saved_epoch() const { return saved_epoch_; }
+  MetadataEpoch get_epoch() const { return state_.epoch; }
+  MetadataEpoch get_saved_epoch() const { return saved_epoch_; }
   const PendingSchemaChanges& get_pending_changes() const { return pending_changes_; }
   // The result of `update` is saved and published in the background.
   void update_pending_changes(const std::function<void(PendingSchemaChanges&)>& update);
@@ -47,39 +47,41 @@ class MetadataReplica {
   // Applies the claims that are greater than the known ones. Completes when all cores have them.
   Task<> merge_address_claims(std::vector<AddressClaim> claims);
 
-  LogUpdate make_update(Epoch known_epoch) const;
+  LogUpdate make_update(MetadataEpoch known_epoch) const;
   // Fetches from `source`, which has `epoch`, unless the local state has it too.
-  Task<Result<>> fetch_epoch(rpc::Endpoint source, Epoch epoch);
+  Task<Result<>> fetch_epoch(rpc::Endpoint source, MetadataEpoch epoch);
   // Completes when all cores have `epoch`. Concurrent calls with one `source` share their fetches.
   // Errors: timeout.
-  Task<Result<>> fetch_and_publish(rpc::Endpoint source, Epoch epoch, MonotonicTime deadline);
+  Task<Result<>> fetch_and_publish(rpc::Endpoint source, MetadataEpoch epoch,
+                                   MonotonicTime deadline);
   // Like fetch_epoch(), in the background. Of the requests made during such a fetch, the newest
   // follows it.
-  void request_epoch(const rpc::Endpoint& source, Epoch epoch);
+  void request_epoch(const rpc::Endpoint& source, MetadataEpoch epoch);
   // Waits, for a bounded time, until the result of a running request_epoch() is published.
   Task<> wait_for_requested_epoch();
 
   // Errors: timeout.
-  Task<Result<>> wait_until_applied(Epoch epoch, MonotonicTime deadline);
-  Task<Result<>> wait_until_published(Epoch epoch, MonotonicTime deadline);
+  Task<Result<>> wait_until_applied(MetadataEpoch epoch, MonotonicTime deadline);
+  Task<Result<>> wait_until_published(MetadataEpoch epoch, MonotonicTime deadline);
 
  private:
   static constexpr size_t kMaxRecentEntryCount = 64;
 
   struct Fetch {
     rpc::Endpoint source;
-    Epoch epoch = 0;
+    MetadataEpoch epoch;
   };
 
   Task<> run_requested_fetches(Semaphore::Permit permit);
-  Task<> run_shared_fetch(rpc::Endpoint source, Epoch epoch);
+  Task<> run_shared_fetch(rpc::Endpoint source, MetadataEpoch epoch);
   void apply_address_claims();
   Task<> run_save_loop();
   Task<Result<>> save_newest_state();
   Task<> run_publication_loop();
   void notify_listener();
   bool is_state_saved() const;
-  Task<Result<>> wait_for_epoch(const Epoch& current_epoch, Epoch epoch, MonotonicTime deadline);
+  Task<Result<>> wait_for_epoch(const MetadataEpoch& current_epoch, MetadataEpoch epoch,
+                                MonotonicTime deadline);
 
   MetadataState state_;
   PendingSchemaChanges pending_changes_;
@@ -88,9 +90,9 @@ class MetadataReplica {
   NodeStorage& storage_;
   CorePublisher& publisher_;
   Listener listener_;
-  Epoch published_epoch_ = state_.epoch;
+  MetadataEpoch published_epoch_ = state_.epoch;
   std::shared_ptr<const Schema> published_schema_ = state_.schema;
-  Epoch saved_epoch_ = state_.epoch;
+  MetadataEpoch saved_epoch_ = state_.epoch;
   uint64_t saved_change_count_ = state_.schema->change_count;
   std::deque<raft::LogEntry> recent_entries_;  // They end at state_.epoch.
   ConditionVariable epoch_changed_;

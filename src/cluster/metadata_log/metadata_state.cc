@@ -114,12 +114,12 @@ bool ChangeOutcome::is_discarded_by(const SchemaChange& change) const {
 }
 
 Result<> MetadataState::apply_entry(const raft::LogEntry& entry) {
-  WIDECORE_ASSERT(entry.index == epoch + 1, "entry.index={} epoch={}", entry.index, epoch);
+  WIDECORE_ASSERT(entry.index == get_next_index(), "entry.index={} epoch={}", entry.index, epoch);
   std::optional<Command> command;
   if (!entry.command.empty()) {
     ASSIGN_OR_RETURN(command, deserialize<Command>(entry.command));
   }
-  epoch = entry.index;
+  epoch = MetadataEpoch(entry.index);
   // An empty entry has the same effect whichever leader wrote it.
   const uint64_t nonce = command || entry.configuration ? entry.leader_nonce : 0;
   if (!history.segments.empty()) {
@@ -158,12 +158,12 @@ const ChangeOutcome* MetadataState::find_outcome(const Uuid& request_id) const {
 }
 
 Result<MetadataVersion> MetadataState::evaluate_change(const SchemaChange& change,
-                                                       Epoch entry_epoch) const {
+                                                       MetadataEpoch entry_epoch) const {
   return apply_schema_change(MetadataVersion{schema, topology}, change, entry_epoch);
 }
 
 Result<MetadataVersion> MetadataState::evaluate_change(const TopologyChange& change,
-                                                       Epoch entry_epoch) const {
+                                                       MetadataEpoch entry_epoch) const {
   return apply_topology_change({schema, topology}, change, entry_epoch);
 }
 

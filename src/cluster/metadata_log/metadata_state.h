@@ -17,7 +17,7 @@ namespace widecore::cluster {
 template <typename Change>
 struct ChangeCommand {
   Uuid request_id;
-  Epoch base_epoch = 0;  // Before every copy of this command.
+  MetadataEpoch base_epoch;  // Before every copy of this command.
   Change change;
   // Of the client's request, in Unix microseconds. It does not affect the outcome.
   std::optional<int64_t> client_timestamp{};
@@ -29,7 +29,7 @@ using SchemaCommand = ChangeCommand<SchemaChange>;
 // Adds nodes, or replaces those with the same ids. It has no effect if the topology has changed
 // since `topology_epoch`, or if apply_admission() fails.
 struct AdmissionCommand {
-  Epoch topology_epoch = 0;
+  MetadataEpoch topology_epoch;
   std::vector<NodeInfo> nodes;
   std::vector<NodeId> replaced_nodes;  // Dead nodes whose tokens the new ones take.
   // If this equals Schema::change_count, the command starts an empty type history instead. An older
@@ -37,7 +37,7 @@ struct AdmissionCommand {
   std::optional<uint64_t> type_history_change_count;
   // In the same way, this raises Schema::feature_level, unless the topology has changed since the
   // given epoch, at which all nodes confirmed that level.
-  std::optional<std::pair<Epoch, uint16_t>> confirmed_feature_level{};
+  std::optional<std::pair<MetadataEpoch, uint16_t>> confirmed_feature_level{};
   WIDECORE_FIELDS(topology_epoch, nodes, replaced_nodes, type_history_change_count,
                   confirmed_feature_level)
 };
@@ -60,7 +60,7 @@ inline std::string encode_command(const Command& command) {
 
 struct ChangeOutcome {
   Uuid request_id;
-  Epoch epoch = 0;
+  MetadataEpoch epoch;
   std::optional<ErrorCode> error_code;
   std::string error_message;
   // Only a schema change that was applied at feature level 3 or higher has these.
@@ -76,14 +76,14 @@ struct ChangeOutcome {
 struct MetadataState {
   static constexpr size_t kMaxOutcomeCount = 256;
 
-  Epoch epoch = 0;
+  MetadataEpoch epoch;
   std::shared_ptr<const Topology> topology;
   std::shared_ptr<const Schema> schema;
   std::vector<raft::ServerId> voters;
   std::deque<ChangeOutcome> outcomes;
   // The epoch of the newest evicted outcome. A command with an older base_epoch may have been
   // applied already, so it is ignored.
-  Epoch evicted_epoch = 0;
+  MetadataEpoch evicted_epoch;
   // The node that wrote the file. It is set only within NodeStorage, and is not replicated.
   std::optional<NodeId> file_owner{};
   // Empty below feature level 2, because older versions do not record it.
@@ -96,6 +96,8 @@ struct MetadataState {
   // Starts `history` at `epoch`. Its first hash covers the table ids, to expose an earlier fork.
   void start_history();
 
+  // The index of the entry that apply_entry() expects.
+  raft::LogIndex get_next_index() const { return epoch.get_next().get_value(); }
   // `entry` must have the index epoch + 1.
   // Errors: corruption: the command cannot be decoded. The state is unchanged.
   Result<> apply_entry(const raft::LogEntry& entry);
@@ -105,8 +107,10 @@ struct MetadataState {
   const ChangeOutcome* find_outcome(const Uuid& request_id) const;
   // The result of `change` as the entry `entry_epoch`. Errors: see
   // cluster/membership/topology_change.h.
-  Result<MetadataVersion> evaluate_change(const SchemaChange& change, Epoch entry_epoch) const;
-  Result<MetadataVersion> evaluate_change(const TopologyChange& change, Epoch entry_epoch) const;
+  Result<MetadataVersion> evaluate_change(const SchemaChange& change,
+                                          MetadataEpoch entry_epoch) const;
+  Result<MetadataVersion> evaluate_change(const TopologyChange& change,
+                                          MetadataEpoch entry_epoch) const;
 };
 
 }  // namespace widecore::cluster

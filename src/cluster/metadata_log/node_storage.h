@@ -20,7 +20,7 @@ struct NodeIdentity {
   // Of the process that saved the file; NodeStorage sets it. It is 0 in a file of an older version.
   uint64_t machine_fingerprint = 0;
   // That process has published every suspension up to this epoch.
-  std::optional<Epoch> predecessor_epoch{};
+  std::optional<MetadataEpoch> predecessor_epoch{};
   // Of the last AddressClaim that belongs to this data directory. A later one is another process's.
   std::optional<uint64_t> claim_version{};
   WIDECORE_FIELDS(cluster_id, is_founding, has_unfenced_predecessor, has_predecessor_data,

@@ -91,12 +91,12 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
                                          NodeId local_node_id) {
   const raft::PersistentState& log = survivors.newest_log;
   std::set<raft::ServerId> old_ids(state.voters.begin(), state.voters.end());
-  if (log.snapshot.index > state.epoch) {
+  if (MetadataEpoch(log.snapshot.index) > state.epoch) {
     ASSIGN_OR_RETURN(state, deserialize<MetadataState>(log.snapshot.data));
   }
   rpc::LogHistory::Recovery recovery;
   for (const raft::LogEntry& entry : log.entries) {
-    if (entry.index != state.epoch + 1) continue;
+    if (entry.index != state.get_next_index()) continue;
     if (!state.history.segments.empty()) {
       MetadataState overwritten = state;
       RETURN_IF_ERROR(overwritten.apply_entry({entry.index, entry.term}));
@@ -111,7 +111,7 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
   const raft::Term term = survivors.max_term + 1;
   const uint64_t leader_nonce = get_random()();
   for (int count = 0; count < kEmptyEntryCount; ++count) {
-    RETURN_IF_ERROR(state.apply_entry({state.epoch + 1, term}));
+    RETURN_IF_ERROR(state.apply_entry({state.get_next_index(), term}));
   }
   state.schema = skip_lost_ids(*state.schema);
   const std::shared_ptr<const Topology> topology = state.topology;
@@ -123,15 +123,15 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
         node.id, node.incarnation,
         is_local ? record.incarnation : generate_raft_record().incarnation};
     RETURN_IF_ERROR(state.apply_entry(
-        {state.epoch + 1, term, encode_command(command), configuration, leader_nonce}));
+        {state.get_next_index(), term, encode_command(command), configuration, leader_nonce}));
   }
   if (is_feature_enabled(*state.schema, Feature::recovery_history)) {
     recovery.epoch = state.epoch;
     state.history.recoveries.push_back(std::move(recovery));
   }
-  record.state = {
-      .term = term,
-      .snapshot = {state.epoch, term, configuration, std::string(serialize(state).view())}};
+  record.state = {.term = term,
+                  .snapshot = {state.epoch.get_value(), term, configuration,
+                               std::string(serialize(state).view())}};
   return record;
 }
 
@@ -185,7 +185,7 @@ Task<Result<>> replace_raft_group(std::set<NodeId> lost_nodes, Transport& transp
   }
   CO_ASSIGN_OR_RETURN(RaftRecord record,
                       make_successor_record(replica.get_state(), survivors, local_node_id));
-  const Epoch epoch = record.state.snapshot.index;
+  const MetadataEpoch epoch(record.state.snapshot.index);
   log_warning("replacing the metadata group at epoch {}, with this node as its first voter", epoch);
   raft.adopt_record(std::move(record));
   co_return co_await replica.wait_until_published(epoch, deadline);

@@ -43,11 +43,11 @@ RaftDriver::RaftDriver(RaftRecord record, NodeId local_node_id, Duration tick_pe
 
 Result<MetadataState> RaftDriver::compute_log_end_state() const {
   MetadataState state = replica_.get_state();
-  if (record_.state.snapshot.index > state.epoch) {
+  if (MetadataEpoch(record_.state.snapshot.index) > state.epoch) {
     ASSIGN_OR_RETURN(state, deserialize<MetadataState>(record_.state.snapshot.data));
   }
   for (const raft::LogEntry& entry : record_.state.entries) {
-    if (entry.index == state.epoch + 1) RETURN_IF_ERROR(state.apply_entry(entry));
+    if (entry.index == state.get_next_index()) RETURN_IF_ERROR(state.apply_entry(entry));
   }
   return state;
 }
@@ -126,7 +126,8 @@ Task<Result<>> RaftDriver::commit_command(std::string command) {
   CO_RETURN_IF_ERROR(check_active());
   CO_ASSIGN_OR_RETURN(const raft::LogIndex index, server_->propose_command(std::move(command)));
   signal_activity();
-  co_return co_await replica_.wait_until_applied(index, get_monotonic_time() + kRequestTimeout);
+  co_return co_await replica_.wait_until_applied(MetadataEpoch(index),
+                                                 get_monotonic_time() + kRequestTimeout);
 }
 
 // The confirmation of a later read, even in a later term, also covers this one.
@@ -140,7 +141,8 @@ Task<Result<>> RaftDriver::confirm_read() {
       co_return make_error(ErrorCode::timeout, "the metadata leader did not reach a quorum");
     }
   }
-  co_return co_await replica_.wait_until_applied(last_confirmed_read_.index, deadline);
+  co_return co_await replica_.wait_until_applied(MetadataEpoch(last_confirmed_read_.index),
+                                                 deadline);
 }
 
 Result<> RaftDriver::propose_configuration(raft::Configuration configuration) {
@@ -298,7 +300,7 @@ void RaftDriver::signal_activity() {
 }
 
 void RaftDriver::apply_output(raft::Output output) {
-  if (output.snapshot && output.snapshot->index > replica_.get_epoch()) {
+  if (output.snapshot && MetadataEpoch(output.snapshot->index) > replica_.get_epoch()) {
     Result<MetadataState> state = deserialize<MetadataState>(output.snapshot->data);
     WIDECORE_ASSERT(state.has_value(), "snapshot index={}", output.snapshot->index);
     replica_.install_state(std::move(*state));
@@ -326,7 +328,7 @@ void RaftDriver::send_message(raft::Message message) {
 
 // The replica is a snapshot only while a peer has not brought it ahead of the Raft server.
 Task<> RaftDriver::compact_log_if_long(raft::LogIndex committed_index) {
-  if (replica_.get_epoch() != committed_index ||
+  if (replica_.get_epoch() != MetadataEpoch(committed_index) ||
       committed_index < server_->get_log().get_snapshot().index + kMaxLogEntryCount) {
     co_return;
   }

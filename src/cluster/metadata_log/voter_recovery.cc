@@ -120,7 +120,7 @@ bool VoterRecovery::is_message_blocked(const raft::Message& message) const {
 }
 
 std::span<const raft::ServerId> VoterRecovery::get_newest_voters(const MetadataState& state) const {
-  return state.epoch >= newest_log_end_.second ? state.voters : newest_log_voters_;
+  return state.epoch >= MetadataEpoch(newest_log_end_.second) ? state.voters : newest_log_voters_;
 }
 
 bool VoterRecovery::is_voter(const MetadataState& state) const {

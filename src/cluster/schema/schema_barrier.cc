@@ -134,7 +134,7 @@ void SchemaBarrier::start() {
 Task<> SchemaBarrier::run_confirmation_loop() {
   const PendingSchemaChanges& pending = replica_.get_pending_changes();
   while (true) {
-    const Epoch epoch = replica_.get_epoch();
+    const MetadataEpoch epoch = replica_.get_epoch();
     replica_.update_pending_changes([&](PendingSchemaChanges& pending_changes) {
       pending_changes.erase_confirmed(failure_detector_.get_min_change_count());
     });

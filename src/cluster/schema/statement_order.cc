@@ -166,9 +166,9 @@ bool CreationIndex::is_created_at(const SchemaChange& change, int64_t client_tim
          });
 }
 
-uint64_t CreationIndex::get_contents_epoch(const QualifiedName& table) const {
+MetadataEpoch CreationIndex::get_contents_epoch(const QualifiedName& table) const {
   const TableEntry* entry = find_table(table);
-  return entry == nullptr ? 0 : entry->contents.epoch;
+  return entry == nullptr ? MetadataEpoch() : entry->contents.epoch;
 }
 
 const CreationIndex::TableEntry* CreationIndex::find_table(const QualifiedName& name) const {

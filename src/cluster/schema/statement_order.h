@@ -24,7 +24,7 @@ struct StatementOrigin {
 
 // The log entry that created an object, or last emptied it.
 struct Creation {
-  uint64_t epoch = 0;  // 0 if the object is from before release 0.3.0.
+  MetadataEpoch epoch;  // 0 if the object is from before release 0.3.0.
   std::optional<int64_t> client_timestamp{};
   // The latest timestamps of each clock among the earlier statements for the same name or its
   // keyspace. They include a repetition whose object another client has created again.
@@ -50,7 +50,7 @@ class CreationIndex {
   bool is_superseded(const SchemaChange& change, const StatementOrigin& origin,
                      std::span<const Creation> recent_changes) const;
   // Returns the epoch of the last CREATE or TRUNCATE of `table`, or 0 if that is unknown.
-  uint64_t get_contents_epoch(const QualifiedName& table) const;
+  MetadataEpoch get_contents_epoch(const QualifiedName& table) const;
 
   WIDECORE_FIELDS(keyspaces_, recent_targets_, evicted_timestamps_)
 

@@ -50,7 +50,7 @@ struct PurgeRaiseRequest {
 
   // The request is refused unless both are those of the receiver.
   uint64_t process_id = 0;
-  uint64_t topology_epoch = 0;
+  MetadataEpoch topology_epoch;
   Token first_token = 0;
   Token last_token = 0;
   WallSeconds min_write_time = 0;
@@ -99,7 +99,7 @@ struct EstimatedFloorsRequest {
   static constexpr rpc::Verb kVerb{151, rpc::Lane::bulk, SchedulingClass::system};
   using Response = NeededFloors;
 
-  uint64_t epoch = 0;
+  MetadataEpoch epoch;
   WIDECORE_FIELDS(epoch)
 };
 

@@ -334,7 +334,7 @@ Task<PurgeHorizon> PurgeService::settle_batches(WallSeconds time) {
 }
 
 Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, WallSeconds time,
-                                                     cluster::Epoch topology_epoch) {
+                                                     MetadataEpoch topology_epoch) {
   for (const NodeId node : nodes) {
     if (!cores_[0].cluster->is_node_up(node)) {
       co_return make_error(ErrorCode::unavailable, "node {} is down", node);
@@ -364,7 +364,7 @@ Task<Result<WallSeconds>> PurgeService::suspend_purging(std::vector<TableId> tab
       }
       are_all_held &= state->has_hold_time(table_ids.front());
     }
-    const cluster::Epoch epoch = metadata->get_topology().epoch;
+    const MetadataEpoch epoch = metadata->get_topology().epoch;
     if (epoch != get_metadata()->get_topology().epoch) continue;
     if (are_all_held) co_return 0;
     co_return co_await fence_writes(nodes, clock_.get_purge_seconds(), epoch);

@@ -89,7 +89,7 @@ class PurgeService {
   // epoch is not `topology_epoch`.
   //         Those of a call.
   Task<Result<WallSeconds>> fence_writes(std::set<NodeId> nodes, WallSeconds time,
-                                         cluster::Epoch topology_epoch);
+                                         MetadataEpoch topology_epoch);
   // Counts the new processes, which may have another disk, and the announcements of batch replays
   // that this node's probes have found. After either, a settling must read the batch logs whole.
   uint64_t get_probe_change_count() const { return probe_change_count_; }

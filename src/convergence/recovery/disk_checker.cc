@@ -25,7 +25,7 @@ void DiskChecker::start() {
       std::bind_front(&DiskChecker::handle_observation, this));
 }
 
-Result<> DiskChecker::compare_epoch(cluster::Epoch epoch) {
+Result<> DiskChecker::compare_epoch(MetadataEpoch epoch) {
   context_.witness_epoch = std::max(context_.witness_epoch, epoch);
   if (context_.get_metadata()->get_epoch() >= epoch) return {};
   return make_error(ErrorCode::not_ready, "the local metadata is before epoch {}", epoch);
@@ -114,7 +114,7 @@ void DiskChecker::retain_witnessed_boots(const Uuid& host_id, uint64_t last_boot
 }
 
 void DiskChecker::compare_position(const std::optional<DiskPosition>& witnessed,
-                                   cluster::Epoch epoch, std::string_view witness_name) {
+                                   MetadataEpoch epoch, std::string_view witness_name) {
   if (!witnessed) return;
   if (!context_.state.includes_position(*witnessed)) {
     context_.witness_epoch = std::max(context_.witness_epoch, epoch);

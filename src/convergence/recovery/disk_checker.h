@@ -13,10 +13,10 @@ class DiskChecker {
   void start();
 
   // Adds a total loss if the disk lacks `witnessed`, which a witness at `epoch` has reported.
-  void compare_position(const std::optional<DiskPosition>& witnessed, cluster::Epoch epoch,
+  void compare_position(const std::optional<DiskPosition>& witnessed, MetadataEpoch epoch,
                         std::string_view witness_name);
   // Errors: not_ready: the local metadata is before `epoch`.
-  Result<> compare_epoch(cluster::Epoch epoch);
+  Result<> compare_epoch(MetadataEpoch epoch);
   // Errors of both: not_ready: a loss cannot be saved.
   Task<Result<>> compare_purge_state(NodeId peer, const PurgeState& peer_state);
   Task<Result<>> commit_losses();

@@ -59,7 +59,7 @@ class DiskVerifier {
   bool is_trusted_by_operator_ = false;
   DiskAssessment assessment_;
   // The metadata epoch and the state from which `assessment_` was computed.
-  std::optional<std::pair<cluster::Epoch, VerificationStateMachine::State>> assessed_state_;
+  std::optional<std::pair<MetadataEpoch, VerificationStateMachine::State>> assessed_state_;
   std::set<NodeId> running_pulls_;
   // Why a reachable witness has not answered its last request.
   std::map<NodeId, std::string> delay_reasons_;

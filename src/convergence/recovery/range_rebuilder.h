@@ -34,7 +34,7 @@ class RangeRebuilder {
     Loss loss;
     ReplicatedSpan range;
     std::vector<NodeId> sources;
-    cluster::Epoch placement_epoch = 0;
+    MetadataEpoch placement_epoch;
     bool has_all_sources = false;
     // The sources that must have lost nothing, because the copy relies on them alone.
     std::vector<NodeId> complete_sources;

@@ -119,7 +119,7 @@ class RecoveryContext {
   // The witnesses or sources that did not answer their last fence.
   std::set<NodeId> unreachable_peers;
   // The greatest epoch of a witness. Until the local metadata has it, tables may be unknown here.
-  cluster::Epoch witness_epoch = 0;
+  MetadataEpoch witness_epoch;
   // Set once a peer has reported its epoch, or the node has found that it has no peers.
   bool is_schema_confirmed = false;
   // Set from add_total_loss() until no loss remains.

@@ -18,7 +18,7 @@ struct ObservationRequest {
   using Response = DiskPosition;
 
   Uuid cluster_id;
-  cluster::Epoch epoch = 0;
+  MetadataEpoch epoch;
   std::optional<DiskPosition> last_position;
   WIDECORE_FIELDS(cluster_id, epoch, last_position)
 };
@@ -30,7 +30,7 @@ struct FenceResponse {
     WIDECORE_FIELDS(node)
   };
 
-  cluster::Epoch epoch = 0;
+  MetadataEpoch epoch;
   PurgeState purge_state;
   std::vector<Loss> losses;
   std::optional<DiskPosition> position;  // The witness's own.
@@ -97,7 +97,7 @@ struct RelayRequest {
 };
 
 struct WitnessReport {
-  cluster::Epoch epoch = 0;
+  MetadataEpoch epoch;
   PurgeState purge_state;
   std::optional<DiskPosition> last_position;
   WIDECORE_FIELDS(epoch, purge_state, last_position)
@@ -123,7 +123,7 @@ struct ExclusionBarrierRequest {
   using Response = std::monostate;
 
   Uuid cluster_id;
-  cluster::Epoch epoch = 0;
+  MetadataEpoch epoch;
   WIDECORE_FIELDS(cluster_id, epoch)
 };
 

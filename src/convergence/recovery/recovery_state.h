@@ -80,7 +80,7 @@ struct Loss {
 // that one.
 struct Exclusion {
   NodeId node = 0;
-  uint64_t epoch = 0;
+  MetadataEpoch epoch;
   WIDECORE_FIELDS(node, epoch)
 
   auto operator<=>(const Exclusion&) const = default;
@@ -110,7 +110,7 @@ struct RecoveryState {
   // The last position at which each peer was observed.
   std::map<NodeId, DiskPosition> witnessed_positions;
   // The last Transition::plan_epoch whose gained ranges were added to `losses`.
-  uint64_t copying_plan_epoch = 0;
+  MetadataEpoch copying_plan_epoch;
   // False until a witness is told of the last boot. Such a boot is not kept, so that a crash loop
   // does not evict the boots that witnesses know.
   bool is_last_boot_witnessed = true;
@@ -121,7 +121,7 @@ struct RecoveryState {
   uint64_t total_loss_boot_number = 0;
   // The last Topology::placement_epoch at which the node, while suspended, discarded its rows of
   // the ranges that it had gained.
-  uint64_t resumption_placement_epoch = 0;
+  MetadataEpoch resumption_placement_epoch;
   // Until Feature::strict_verification: the witnesses that were observing this node when it last
   // ran with verified ranges. The run is empty for one that was unreachable while another answered.
   std::optional<std::map<NodeId, ObservationRun>> active_witnesses;

@@ -18,7 +18,7 @@ bool is_verification_strict(const cluster::ClusterMetadata& metadata) {
 std::set<Exclusion> list_exclusions(const cluster::Topology& topology) {
   std::set<Exclusion> exclusions;
   for (const auto& [node, suspension] : topology.suspensions) {
-    if (suspension.epoch != 0) exclusions.insert({node, suspension.epoch});
+    if (suspension.epoch != MetadataEpoch()) exclusions.insert({node, suspension.epoch});
   }
   for (const cluster::NodeInfo& node : topology.nodes) {
     if (node.state == cluster::MemberState::removing) {

@@ -112,7 +112,7 @@ Task<Result<>> WaiverRecorder::record_delivery(Exclusion exclusion, NodeId sourc
 }
 
 Task<Result<>> WaiverRecorder::request_barriers(const std::set<NodeId>& peers,
-                                                cluster::Epoch epoch) {
+                                                MetadataEpoch epoch) {
   CO_RETURN_IF_ERROR(co_await check_local_barrier(epoch));
   const auto request_barrier = [this, epoch](NodeId peer) -> Task<Result<>> {
     if (barrier_epochs_[peer] >= epoch) co_return Result<>();
@@ -127,8 +127,8 @@ Task<Result<>> WaiverRecorder::request_barriers(const std::set<NodeId>& peers,
 }
 
 // A core repeats each unfinished write that it had planned with an earlier topology.
-Task<Result<>> WaiverRecorder::check_local_barrier(cluster::Epoch epoch) {
-  const std::vector<cluster::Epoch> core_epochs = co_await context_.run_on_cores(
+Task<Result<>> WaiverRecorder::check_local_barrier(MetadataEpoch epoch) {
+  const std::vector<MetadataEpoch> core_epochs = co_await context_.run_on_cores(
       [](const RecoveryCore& core) { return core.cluster->get_metadata()->get_epoch(); });
   if (std::min(std::ranges::min(core_epochs), context_.get_cluster().get_saved_epoch()) < epoch) {
     co_return make_error(ErrorCode::not_ready, "the node has not saved metadata epoch {}", epoch);

@@ -23,14 +23,14 @@ class WaiverRecorder {
                                std::span<const ReplicatedSpan> parts, Exclusion exclusion);
   Task<Result<>> record_delivery(Exclusion exclusion, NodeId source);
   // Passes an ExclusionBarrierRequest on the local node and on all `peers`.
-  Task<Result<>> request_barriers(const std::set<NodeId>& peers, cluster::Epoch epoch);
-  Task<Result<>> check_local_barrier(cluster::Epoch epoch);
+  Task<Result<>> request_barriers(const std::set<NodeId>& peers, MetadataEpoch epoch);
+  Task<Result<>> check_local_barrier(MetadataEpoch epoch);
   // Completes when the accepted writes are synced, and the recovery state has their positions.
   Task<> sync_commit_logs();
 
   RecoveryContext& context_;
   size_t waived_exclusion_count_ = 0;
-  std::map<NodeId, cluster::Epoch> barrier_epochs_;  // The last that each peer has passed.
+  std::map<NodeId, MetadataEpoch> barrier_epochs_;  // The last that each peer has passed.
 };
 
 }  // namespace widecore::convergence

@@ -65,7 +65,7 @@ void Witness::start() {
 }
 
 Task<> Witness::run_observation_loop() {
-  cluster::Epoch neighbors_epoch = 0;
+  MetadataEpoch neighbors_epoch;
   WaitGroup saves;
   for (size_t period = 0;; ++period) {
     if (const auto metadata = context_.get_metadata(); metadata->get_epoch() != neighbors_epoch) {

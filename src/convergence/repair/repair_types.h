@@ -29,7 +29,7 @@ struct RepairScope {
   // All tables, if empty. Tables that no longer exist are ignored.
   std::vector<TableId> table_ids;
   // The operation fails with not_ready on a core whose metadata is older.
-  uint64_t min_epoch = 0;
+  MetadataEpoch min_epoch;
   // Limits the data that each core compares. 0 leaves the pace to the catch_up scheduling class.
   uint64_t max_bytes_per_second = 0;
   // What all participants report: see BacklogReporter.

@@ -161,11 +161,11 @@ Task<Result<>> TopologyService::execute_change(cluster::TopologyChange change,
     CO_RETURN_IF_ERROR(check_live_nodes_suffice(change, starting_nodes));
   }
   CO_RETURN_IF_ERROR(co_await context_.get_cluster().change_topology(change));
-  const auto get_start_epoch = [this]() -> std::optional<cluster::Epoch> {
+  const auto get_start_epoch = [this]() -> std::optional<MetadataEpoch> {
     const auto& transition = context_.get_cluster().get_metadata()->get_topology().transition;
     return transition ? std::optional(transition->start_epoch) : std::nullopt;
   };
-  const std::optional<cluster::Epoch> start_epoch = get_start_epoch();
+  const std::optional<MetadataEpoch> start_epoch = get_start_epoch();
   for (std::string last_report; start_epoch && get_start_epoch() == start_epoch;) {
     std::string report = co_await describe_transition();
     if (get_start_epoch() != start_epoch) break;

@@ -66,7 +66,7 @@ Task<> TransitionLeader::run_loop() {
       co_await metadata_changed_.wait();
       continue;
     }
-    const cluster::Epoch stage_epoch = transition->stage_epoch;
+    const MetadataEpoch stage_epoch = transition->stage_epoch;
     Duration delay = kLeaderPollPeriod;
     if (co_await complete_step(stage_epoch, StageStep::barrier) &&
         co_await complete_step(stage_epoch, StageStep::work)) {
@@ -86,7 +86,7 @@ Task<> TransitionLeader::run_loop() {
   }
 }
 
-Task<bool> TransitionLeader::complete_step(cluster::Epoch stage_epoch, StageStep step) {
+Task<bool> TransitionLeader::complete_step(MetadataEpoch stage_epoch, StageStep step) {
   if (!co_await is_leading_stage(stage_epoch)) co_return false;
   const auto metadata = context_.get_metadata();
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
@@ -210,7 +210,7 @@ Task<> TransitionLeader::suspend_down_nodes() {
   }
 }
 
-Task<bool> TransitionLeader::is_leading_stage(cluster::Epoch stage_epoch) {
+Task<bool> TransitionLeader::is_leading_stage(MetadataEpoch stage_epoch) {
   const cluster::ConsensusStatus consensus = co_await context_.get_cluster().get_consensus_status();
   const auto metadata = context_.get_metadata();
   const std::optional<cluster::Transition>& transition = metadata->get_topology().transition;

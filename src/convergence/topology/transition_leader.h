@@ -25,14 +25,14 @@ class TransitionLeader {
  private:
   Task<> run_loop();
   // Returns false if the stage has ended or the local node no longer leads.
-  Task<bool> complete_step(cluster::Epoch stage_epoch, StageStep step);
+  Task<bool> complete_step(MetadataEpoch stage_epoch, StageStep step);
   // Uses another node as a relay if `id` is up but unreachable.
   Task<Result<std::monostate>> send_request(NodeId id, StageRequest request);
   Task<Result<>> advance_stage(cluster::Transition transition);
   // Errors: not_ready: `stage`, which follows the copy, must not end with these voters.
   Result<> check_voters_can_advance(cluster::TransitionStage stage,
                                     const cluster::ConsensusStatus& consensus) const;
-  Task<bool> is_leading_stage(cluster::Epoch stage_epoch);
+  Task<bool> is_leading_stage(MetadataEpoch stage_epoch);
   Task<> suspend_down_nodes();
   std::string describe_wait() const;
 

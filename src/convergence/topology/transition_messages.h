@@ -24,7 +24,7 @@ struct StageRequest {
   using Response = std::monostate;
 
   Uuid cluster_id;
-  cluster::Epoch stage_epoch = 0;
+  MetadataEpoch stage_epoch;
   StageStep step = StageStep::barrier;
   WIDECORE_FIELDS(cluster_id, stage_epoch, step)
 };

@@ -49,7 +49,7 @@ void add_gained_span(RecoveryContext& context, TableId table_id, TokenSpan span)
 
 // Ends early if `placement_epoch` is no longer the present one.
 Task<Result<>> discard_spans(RecoveryContext& context, const SpansByTable& table_spans,
-                             cluster::Epoch placement_epoch) {
+                             MetadataEpoch placement_epoch) {
   const auto discard_on_core = [&](const RecoveryCore& core) -> Task<Result<>> {
     CO_RETURN_IF_ERROR(co_await core.store->flush_memtables());
     for (const auto& [table_id, spans] : table_spans) {
@@ -224,10 +224,10 @@ Task<Result<std::monostate>> TransitionParticipant::complete_step(StageRequest r
 }
 
 // A write that used an earlier placement and is still unfinished is repeated by its coordinator.
-Task<Result<>> TransitionParticipant::pass_barrier(cluster::Epoch stage_epoch) {
+Task<Result<>> TransitionParticipant::pass_barrier(MetadataEpoch stage_epoch) {
   const auto epochs =
-      co_await context_.run_on_cores([](const RecoveryCore& core) -> Task<cluster::Epoch> {
-        const cluster::Epoch epoch = core.cluster->get_metadata()->get_epoch();
+      co_await context_.run_on_cores([](const RecoveryCore& core) -> Task<MetadataEpoch> {
+        const MetadataEpoch epoch = core.cluster->get_metadata()->get_epoch();
         co_await core.coordinator->wait_for_accepted_writes();
         co_return epoch;
       });
@@ -337,7 +337,7 @@ Task<Result<>> TransitionParticipant::run_activity(
 }
 
 Task<Result<>> TransitionParticipant::wait_for_replay(NodeId peer, const LogPositions& positions,
-                                                      cluster::Epoch stage_epoch) {
+                                                      MetadataEpoch stage_epoch) {
   const auto get_state = [&](const RecoveryCore& core) {
     return core.coordinator->get_catch_up().get_delivery_state(peer, positions[get_core_id()]);
   };
@@ -385,10 +385,10 @@ Task<> TransitionParticipant::repeat_missed_cleanup(ConditionVariable& metadata_
   if (is_cleaning_up(*metadata)) {
     for (auto& [table_id, spans] : initial_spans) spans.clear();
   }
-  cluster::Epoch checked_epoch = metadata->get_topology().placement_epoch;
+  MetadataEpoch checked_epoch = metadata->get_topology().placement_epoch;
   while (!has_discarded_released_ranges_) {
     metadata = context_.get_metadata();
-    const cluster::Epoch placement_epoch = metadata->get_topology().placement_epoch;
+    const MetadataEpoch placement_epoch = metadata->get_topology().placement_epoch;
     if (placement_epoch == checked_epoch || !has_stable_ranges(*metadata)) {
       co_await metadata_changed.wait();
     } else if (!has_new_foreign_token(initial_spans, list_foreign_spans(*metadata))) {
@@ -450,7 +450,7 @@ Task<Result<>> TransitionParticipant::prepare_resumption(Metadata metadata) {
   // Until the resumption, the node has not acknowledged a write as a current replica of these
   // spans. Later, their old rows could not be told from the last copies of writes. A repetition
   // must not discard, because the metadata log may have a resumption that the local metadata lacks.
-  const cluster::Epoch placement_epoch = metadata->get_topology().placement_epoch;
+  const MetadataEpoch placement_epoch = metadata->get_topology().placement_epoch;
   if (!gained_spans.empty() && context_.state.resumption_placement_epoch != placement_epoch) {
     CO_RETURN_IF_ERROR(co_await discard_spans(context_, gained_spans, placement_epoch));
     context_.state.resumption_placement_epoch = placement_epoch;
@@ -460,7 +460,7 @@ Task<Result<>> TransitionParticipant::prepare_resumption(Metadata metadata) {
 }
 
 TransitionParticipant::Metadata TransitionParticipant::find_stage_metadata(
-    cluster::Epoch stage_epoch) const {
+    MetadataEpoch stage_epoch) const {
   const Metadata metadata = context_.get_metadata();
   const std::optional<cluster::Transition>& transition = metadata->get_topology().transition;
   return transition && transition->stage_epoch == stage_epoch ? metadata : nullptr;

@@ -41,14 +41,14 @@ class TransitionParticipant {
  private:
   // The work step of one stage.
   struct Work {
-    cluster::Epoch stage_epoch = 0;
+    MetadataEpoch stage_epoch;
     Event completion;
     std::string last_error;
     // Stays in the status while a retry repeats the activities that precede the failed one.
     std::string activity_error;
   };
 
-  Task<Result<>> pass_barrier(cluster::Epoch stage_epoch);
+  Task<Result<>> pass_barrier(MetadataEpoch stage_epoch);
   Task<> run_work(std::shared_ptr<Work> work);
   Task<Result<>> copy_ranges(Metadata metadata);
   Task<Result<>> hand_over_ranges(Metadata metadata);
@@ -58,11 +58,11 @@ class TransitionParticipant {
   // Completes when no record up to `positions` is pending for `peer` on any core.
   // Errors: conflict: the stage has ended.
   Task<Result<>> wait_for_replay(NodeId peer, const LogPositions& positions,
-                                 cluster::Epoch stage_epoch);
+                                 MetadataEpoch stage_epoch);
   Task<Result<>> clean_up_ranges(Metadata metadata);
   Task<Result<>> discard_released_ranges();
   // Returns null once the stage has ended.
-  Metadata find_stage_metadata(cluster::Epoch stage_epoch) const;
+  Metadata find_stage_metadata(MetadataEpoch stage_epoch) const;
 
   RecoveryContext& context_;
   std::shared_ptr<Work> work_;
@@ -70,9 +70,9 @@ class TransitionParticipant {
   bool are_clients_drained_ = false;
   bool has_discarded_released_ranges_ = false;
   // The plan epoch of a transition that is known to change none of the local ranges.
-  std::optional<cluster::Epoch> unrelated_plan_epoch_;
+  std::optional<MetadataEpoch> unrelated_plan_epoch_;
   // The start epoch of the last transition that gave this node a range, if only in an earlier plan.
-  cluster::Epoch gaining_start_epoch_ = 0;
+  MetadataEpoch gaining_start_epoch_;
   Timer guard_timer_{[this] {
     context_.released = {};
     spawn(context_.publish_restrictions());

@@ -203,7 +203,7 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
     CO_ASSIGN_OR_RETURN(tables.emplace_back(), co_await ensure_table(std::string(keyspace)));
     CO_RETURN_IF_ERROR(co_await confirm_schema(*tables.back(), options));
   }
-  options.schema_epoch = 0;  // The batch now precedes any later schema change.
+  options.schema_epoch = MetadataEpoch();  // The batch now precedes any later schema change.
   // A purge round that began before the table existed has not fenced its replicas, and may have
   // purged tombstones that are newer than a batch which has waited for longer than the margin.
   if (get_monotonic_time() >= options.deadline ||
@@ -477,7 +477,7 @@ Task<Result<>> BatchLog::complete_stored_batches() {
 }
 
 Task<> BatchLog::replay_periodically() {
-  cluster::Epoch topology_epoch = 0;
+  MetadataEpoch topology_epoch;
   int64_t pass_time = 0;
   for (int pass_count = 0;; ++pass_count) {
     co_await sleep_for(kReplayInterval);
@@ -511,7 +511,7 @@ Task<> BatchLog::replay_periodically() {
 Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
   CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
   const auto metadata = cluster_.get_metadata();
-  const cluster::Epoch topology_epoch = metadata->get_topology().epoch;
+  const MetadataEpoch topology_epoch = metadata->get_topology().epoch;
   const auto tables = list_batch_logs(metadata->get_schema());
   std::set<NodeId> nodes;
   for (const auto& table : tables) {

@@ -116,7 +116,7 @@ class BatchLog {
   // By batch log table: the last result of settle_batches().
   std::map<TableId, WallSeconds> settled_times_;
   // PurgeService::get_probe_change_count() and the topology epoch at that time.
-  std::pair<uint64_t, uint64_t> settled_changes_;
+  std::pair<uint64_t, MetadataEpoch> settled_changes_;
   // By batch log table: the time before which this core has found no row left.
   std::map<TableId, int64_t> replayed_times_;
   // By row position: the progress of each mutation of a batch whose replay has failed.

@@ -295,7 +295,7 @@ Task<Result<>> MutationSet::write_logged_batch() {
                       co_await services_.batch_log.store_batch(mutations_, options));
   operation_ = OperationKind::logged_batch;
   // A quorum has checked the schema of all tables, so the batch precedes any change.
-  options.schema_epoch = 0;
+  options.schema_epoch = MetadataEpoch();
   Result<> status = co_await write_all_mutations(options);
   if (status) {
     spawn(services_.batch_log.delete_record(std::move(record)));

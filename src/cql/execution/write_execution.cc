@@ -154,7 +154,7 @@ class WriteSet {
   MutationSet mutations_;
   std::span<const Uuid> skipped_tables_;
   std::optional<Timestamp> default_timestamp_;  // Only if the client has chosen one.
-  uint64_t schema_epoch_ = UINT64_MAX;
+  MetadataEpoch schema_epoch_ = std::numeric_limits<MetadataEpoch>::max();
 };
 
 PartitionKey make_partition_key(const ModificationPlan& plan, Bytes key) {

@@ -26,7 +26,7 @@ struct ReplayRequest {
   // One OriginId encoding for each write. Earlier releases neither send nor read them.
   Bytes origin_ids;
   // The sender's Topology::placement_epoch. Earlier releases neither send nor read it.
-  std::optional<cluster::Epoch> placement_epoch;
+  std::optional<MetadataEpoch> placement_epoch;
   WIDECORE_FIELDS(writes, has_large_backlog, unnamed_replicas, origin_ids, placement_epoch)
 };
 

@@ -16,10 +16,10 @@ struct ForwardedRequest {
   bool has_blocking_read_repair = true;
   bool is_write = false;
   WallSeconds creation_time = 0;
-  uint64_t placement_version = 0;  // Of the sender's ReplicaMap.
-  Bytes operation;                 // A Mutation, or a ReadCommand and optionally a ReadView.
+  MetadataEpoch placement_version;  // Of the sender's ReplicaMap.
+  Bytes operation;                  // A Mutation, or a ReadCommand and optionally a ReadView.
   // Protocol version 1 has neither these members nor the error stale_metadata.
-  std::optional<uint64_t> schema_epoch;
+  std::optional<MetadataEpoch> schema_epoch;
   bool is_replay = false;
   uint64_t required_replica_mask = 0;  // From protocol version 6 on.
   WIDECORE_FIELDS(consistency, timeout, has_blocking_read_repair, is_write, creation_time,

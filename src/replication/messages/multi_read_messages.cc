@@ -13,8 +13,8 @@ struct RequestHeader {
   ConsistencyLevel consistency = ConsistencyLevel::quorum;
   Duration timeout{};
   bool has_blocking_read_repair = true;
-  uint64_t placement_version = 0;
-  uint64_t schema_epoch = 0;
+  MetadataEpoch placement_version;
+  MetadataEpoch schema_epoch;
   uint32_t expected_result_bytes = 0;
   bool retains_first_result = false;
   WIDECORE_FIELDS(consistency, timeout, has_blocking_read_repair, placement_version, schema_epoch,

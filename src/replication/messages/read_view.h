@@ -22,7 +22,7 @@ struct ReadView {
   bool is_open() const { return !snapshot_ids.empty(); }
 
   SnapshotIds snapshot_ids;
-  uint64_t placement_version = 0;  // With which those replicas satisfied the consistency level.
+  MetadataEpoch placement_version;  // With which those replicas satisfied the consistency level.
   bool is_lost = false;
   uint32_t loss_count = 0;
   // They caused a loss, so a later opening uses them only if it must.

@@ -15,7 +15,7 @@ uint64_t count_retired_table_ids(const Schema& schema) {
 }
 
 // The oldest placement that is certainly compatible with `topology`, without its history.
-cluster::Epoch get_safe_placement_version(const cluster::Topology& topology) {
+MetadataEpoch get_safe_placement_version(const cluster::Topology& topology) {
   return topology.is_moving_data() ? topology.transition->start_epoch : topology.placement_epoch;
 }
 
@@ -64,17 +64,17 @@ void RequestGate::record_changes(const cluster::ClusterMetadata& previous,
   }
 }
 
-cluster::Epoch RequestGate::get_min_schema_epoch(const TableSchema& table) const {
-  const cluster::Epoch first_epoch = first_epoch_.value_or(cluster_.get_metadata()->get_epoch());
+MetadataEpoch RequestGate::get_min_schema_epoch(const TableSchema& table) const {
+  const MetadataEpoch first_epoch = first_epoch_.value_or(cluster_.get_metadata()->get_epoch());
   // A batch's record holds mutations of any table.
   if (table.name == kBatchLogTableName) return last_change_epoch_.value_or(first_epoch);
   const auto entry = table_change_epochs_.find(table.table_id);
   return entry == table_change_epochs_.end() ? first_epoch : entry->second;
 }
 
-cluster::Epoch RequestGate::get_definition_epoch(TableId table_id) const {
+MetadataEpoch RequestGate::get_definition_epoch(TableId table_id) const {
   const TableSchema* table = directory_.find_table(table_id);
-  return table == nullptr ? 0 : get_min_schema_epoch(*table);
+  return table == nullptr ? MetadataEpoch() : get_min_schema_epoch(*table);
 }
 
 Result<> RequestGate::check_definition(TableId table_id, const SenderVersions& versions) {
@@ -95,7 +95,7 @@ Result<> RequestGate::check_definition(TableId table_id, const SenderVersions& v
 Result<> RequestGate::check_write(TableId table_id, const SenderVersions& versions) {
   if (is_current(versions)) [[likely]]
     return {};
-  const cluster::Epoch min_version = min_placement_version_.value_or(
+  const MetadataEpoch min_version = min_placement_version_.value_or(
       get_safe_placement_version(cluster_.get_metadata()->get_topology()));
   if (versions.placement != SenderVersions::kUnknown && versions.placement < min_version) {
     return refuse_request(fmt::format("the placement of epoch {} is outdated", versions.placement));
@@ -141,7 +141,7 @@ void RequestGate::fetch_metadata(const rpc::Endpoint& source) {
 }
 
 Task<> RequestGate::run_fetch(rpc::Endpoint source) {
-  const cluster::Epoch epoch = cluster_.get_metadata()->get_epoch() + 1;
+  const MetadataEpoch epoch = cluster_.get_metadata()->get_epoch() + 1;
   std::ignore =
       co_await cluster_.fetch_metadata(source, epoch, get_monotonic_time() + kFetchTimeout);
   is_fetching_ = false;

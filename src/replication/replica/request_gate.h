@@ -29,7 +29,7 @@ class RequestGate {
   }
 
   // An epoch since which the table has had no TableChange.
-  cluster::Epoch get_definition_epoch(TableId table_id) const;
+  MetadataEpoch get_definition_epoch(TableId table_id) const;
 
   // Starts to fetch the metadata of `sender` if `versions` are newer than this core's.
   void follow_sender(const rpc::Endpoint& sender, const SenderVersions& versions) {
@@ -60,7 +60,7 @@ class RequestGate {
   Result<> check_definition(TableId table_id, const SenderVersions& versions);
   Result<> check_range(TableId table_id, Token first, Token last, const SenderVersions& versions);
   std::unexpected<Error> refuse_request(std::string reason);
-  cluster::Epoch get_min_schema_epoch(const TableSchema& table) const;
+  MetadataEpoch get_min_schema_epoch(const TableSchema& table) const;
   void record_changes(const cluster::ClusterMetadata& previous,
                       const cluster::ClusterMetadata& current);
   void fetch_metadata(const rpc::Endpoint& source);
@@ -69,11 +69,11 @@ class RequestGate {
   cluster::ClusterService& cluster_;
   ReplicaDirectory& directory_;
   // The history is known from this epoch on. It is unset until the metadata changes.
-  std::optional<cluster::Epoch> first_epoch_;
-  std::optional<cluster::Epoch> min_placement_version_;
+  std::optional<MetadataEpoch> first_epoch_;
+  std::optional<MetadataEpoch> min_placement_version_;
   // When any table was last dropped or changed.
-  std::optional<cluster::Epoch> last_change_epoch_;
-  std::map<TableId, cluster::Epoch> table_change_epochs_;
+  std::optional<MetadataEpoch> last_change_epoch_;
+  std::map<TableId, MetadataEpoch> table_change_epochs_;
   bool is_fetching_ = false;
   Counter& refused_requests_ =
       register_counter("widecore_replica_stale_requests_total",

@@ -129,10 +129,10 @@ class ReplicaDirectory {
   cluster::ClusterService& cluster_;
   // An index of `remote_replicas_` by node id and core, filled on demand for one topology epoch.
   std::vector<std::vector<Replica*>> replica_index_;
-  cluster::Epoch indexed_epoch_ = 0;
+  MetadataEpoch indexed_epoch_;
   // Filled on demand for one metadata epoch.
   std::map<TableId, TableEntry> tables_;
-  cluster::Epoch tables_epoch_ = 0;
+  MetadataEpoch tables_epoch_;
   const TableEntry unknown_table_{};
   std::vector<NodeLag> node_lags_;  // By node id.
   Replica local_replica_;

@@ -25,11 +25,11 @@ struct LeaseRequest {
   using Response = std::monostate;
 
   TableId table_id = 0;
-  uint64_t placement_version = 0;
-  uint64_t schema_epoch = 0;
+  MetadataEpoch placement_version;
+  MetadataEpoch schema_epoch;
   // The receiver confirms only once it has this epoch. It then refuses the older definition, so no
   // quorum can use that one after a write has used the sender's.
-  uint64_t definition_epoch = 0;
+  MetadataEpoch definition_epoch;
   WIDECORE_FIELDS(table_id, placement_version, schema_epoch, definition_epoch)
 };
 

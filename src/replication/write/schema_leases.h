@@ -38,7 +38,7 @@ class SchemaLeases {
     std::shared_ptr<Renewal> renewal;
   };
   // The table, the versions of schema and placement, the level and the replicas.
-  using LeaseKey = std::tuple<TableId, uint64_t, uint64_t, ConsistencyLevel, NodeList>;
+  using LeaseKey = std::tuple<TableId, MetadataEpoch, MetadataEpoch, ConsistencyLevel, NodeList>;
 
   Lease& get_lease(const Write& write, MonotonicTime now);
   void start_renewal(Lease& lease, const Write& write, MonotonicTime now);

@@ -73,7 +73,7 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
                                                "replicas that can verify it are unreachable",
                                     .retry_action = RetryAction::resend});
   }
-  const cluster::Epoch planned_epoch = cluster_.get_metadata()->get_epoch();
+  const MetadataEpoch planned_epoch = cluster_.get_metadata()->get_epoch();
   const SchemaLeases::Write lease_write{replica_map, mutation.key, plan, options};
   bool has_lease = true;
   if (!schema_leases_.try_use_lease(lease_write)) {
@@ -122,8 +122,9 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     Error failure = round->describe_failure();
     if (failure.code == ErrorCode::stale_metadata) {
       // A replica may refuse the schema epoch of the request, which no later metadata changes.
-      const cluster::Epoch refused_epoch =
-          options.schema_epoch == 0 ? planned_epoch : std::min(planned_epoch, options.schema_epoch);
+      const MetadataEpoch refused_epoch = options.schema_epoch == MetadataEpoch()
+                                              ? planned_epoch
+                                              : std::min(planned_epoch, options.schema_epoch);
       co_await cluster_.wait_for_epoch(refused_epoch + 1, options.deadline);
       if (!directory_.is_current(replica_map)) break;
     }

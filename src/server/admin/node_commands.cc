@@ -96,7 +96,7 @@ Task<Result<Json>> execute_status(AdminCall& call) {
     co_return status;
   }
   cluster::ClusterService& cluster = *node.get_services().cluster;
-  status["metadata_epoch"] = cluster.get_metadata()->get_epoch();
+  status["metadata_epoch"] = cluster.get_metadata()->get_epoch().get_value();
   const convergence::RecoveryStatus recovery = node.get_services().recovery->get_status();
   status["is_recovering"] = recovery.is_recovering();
   status["recovery"] = {{"is_verified", recovery.is_verified},

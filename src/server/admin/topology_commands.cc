@@ -81,13 +81,14 @@ Task<Result<Json>> execute_quorum_recovery(AdminCall& call) {
                       parse_dead_nodes(cluster, call.arguments["lost_nodes"], "it is not lost"));
   CO_RETURN_IF_ERROR(
       co_await cluster.recover_metadata_quorum(std::set(nodes.begin(), nodes.end())));
-  co_return Json{{"metadata_epoch", cluster.get_metadata()->get_epoch()}};
+  co_return Json{{"metadata_epoch", cluster.get_metadata()->get_epoch().get_value()}};
 }
 
 Task<Result<Json>> execute_cancellation(AdminCall& call) {
   const auto& transition =
       call.node.get_services().cluster->get_metadata()->get_topology().transition;
-  return execute_change(call, cluster::CancelTransition{transition ? transition->start_epoch : 0});
+  return execute_change(
+      call, cluster::CancelTransition{transition ? transition->start_epoch : MetadataEpoch()});
 }
 
 std::string format_node_count(const Json& result) {

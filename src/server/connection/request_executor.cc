@@ -169,7 +169,7 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
   Request request;
   Result<> result = protocol::decode_request(message, request);
   if constexpr (requires { request.keyspace; }) request.keyspace = state->request->keyspace;
-  const cluster::Epoch epoch = services_.cluster.get_metadata()->get_epoch();
+  const MetadataEpoch epoch = services_.cluster.get_metadata()->get_epoch();
   if (result) {
     if constexpr (!std::is_same_v<Request, protocol::PrepareRequest>) {
       assign_timestamps(*state->request);

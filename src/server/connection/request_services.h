@@ -64,7 +64,7 @@ struct RequestState final : cql::RequestListener {
   MonotonicTime start_time;
   cql::Response response;
   // Of an EXECUTE request.
-  uint64_t metadata_epoch = 0;
+  MetadataEpoch metadata_epoch;
   protocol::ExecuteRequest execute_request;
   std::optional<cql::SelectExecution> select;
 };

@@ -162,7 +162,7 @@ Task<> ColdKeyWorkload::write_new_key(client::Connection& connection) {
 }
 
 void ColdKeyWorkload::acknowledge_key(int32_t key, bool is_from_read) {
-  uint64_t epoch = 0;
+  MetadataEpoch epoch;
   for (const size_t node : cluster_.list_active_nodes()) {
     epoch = std::max(epoch, get_progress(node).topology_epoch);
   }

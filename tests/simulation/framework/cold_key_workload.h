@@ -44,7 +44,7 @@ class ColdKeyWorkload {
   // Changes at each step of a restart, a reconnection, a rebuild or a transition.
   struct NodeProgress {
     bool is_serving = false;
-    uint64_t topology_epoch = 0;
+    MetadataEpoch topology_epoch;
     bool is_verified = false;
     size_t lost_span_count = 0;
     size_t live_node_count = 0;
@@ -53,7 +53,7 @@ class ColdKeyWorkload {
   struct AcknowledgedKey {
     int32_t key = 0;
     Duration time{};
-    uint64_t topology_epoch = 0;  // The newest of any node at that time.
+    MetadataEpoch topology_epoch;  // The newest of any node at that time.
     bool is_from_read = false;
 
     // Whether a quorum of the newest placement that reads use must have the key.
@@ -85,7 +85,7 @@ class ColdKeyWorkload {
   std::vector<AcknowledgedKey> acknowledged_keys_;
   std::vector<int32_t> unacknowledged_keys_;
   // By topology epoch and index of the key.
-  std::map<std::pair<uint64_t, size_t>, std::set<size_t>> lacking_nodes_;
+  std::map<std::pair<MetadataEpoch, size_t>, std::set<size_t>> lacking_nodes_;
   std::optional<size_t> superseded_node_;
   Result<> verdict_;
 };

@@ -23,7 +23,7 @@ class PurgeChecker {
  private:
   struct Sample {
     size_t node = 0;
-    cluster::Epoch topology_epoch = 0;
+    MetadataEpoch topology_epoch;
     WallSeconds horizon = 0;  // Of the node, from before the read of any replica.
     std::string partition;
     WallSeconds end_time = 0;  // Of the read, in real time: a node's clock may have stepped.

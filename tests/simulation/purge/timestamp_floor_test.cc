@@ -182,7 +182,7 @@ TEST_F(TimestampFloorTest, ReplicaThatMissedTheRaiseDelaysThePurge) {
 TEST_F(TimestampFloorTest, ReplicasRefuseAWriteThatWasCheckedAgainstAnEarlierFloor) {
   write_to_all(format_insert("a", start_time_));
   const std::string partition = read_stored_partition(0, "a");
-  const cluster::Epoch epoch = run_on_node(
+  const MetadataEpoch epoch = run_on_node(
       0, [](CoreServices& services) { return services.cluster->get_metadata()->get_epoch(); });
   delete_partition(start_time_);
   ASSERT_TRUE(try_purge());

@@ -18,7 +18,7 @@ class SuspensionTest : public SafetyFixture {
 
 TEST_F(SuspensionTest, DeadNodeIsSuspendedAndResumesAtItsStart) {
   start_nodes(5);
-  const cluster::Epoch initial_epoch = get_topology().epoch;
+  const MetadataEpoch initial_epoch = get_topology().epoch;
   machines_[4]->cut_power();
   ASSERT_TRUE(wait_for_suspension_count(1, 20s));
   EXPECT_GT(get_topology().suspensions.begin()->second.epoch, initial_epoch);

@@ -55,7 +55,7 @@ class AddressFenceTest : public testing::Test {
 TEST_F(AddressFenceTest, SuspensionThatTheOriginalHadSavedNeedsNoWait) {
   suspend_neighbor();
   copy_disk();
-  const Epoch epoch = get_topology(0).epoch;
+  const MetadataEpoch epoch = get_topology(0).epoch;
   ASSERT_OK(start_copy());
   EXPECT_GT(get_topology(5).epoch, epoch) << "the claim is not in the log";
 }

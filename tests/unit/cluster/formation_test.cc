@@ -370,16 +370,18 @@ TEST(FormationTest, UpgradedClusterRejectsConnectionsOfAnOldVersion) {
 }
 
 TEST(FormationTest, FeatureLevelRisesOnlyWithTheConfirmedTopology) {
-  MetadataState state{.topology = std::make_shared<const Topology>(Topology{.epoch = 7}),
-                      .schema = std::make_shared<const Schema>()};
-  const auto confirm_level = [&](Epoch topology_epoch, uint16_t level) {
+  MetadataState state{
+      .topology = std::make_shared<const Topology>(Topology{.epoch = MetadataEpoch(7)}),
+      .schema = std::make_shared<const Schema>()};
+  const auto confirm_level = [&](MetadataEpoch topology_epoch, uint16_t level) {
     const AdmissionCommand command{.confirmed_feature_level = std::pair(topology_epoch, level)};
-    EXPECT_OK(state.apply_entry({.index = state.epoch + 1, .command = encode_command(command)}));
+    EXPECT_OK(
+        state.apply_entry({.index = state.get_next_index(), .command = encode_command(command)}));
     return state.schema->feature_level;
   };
-  EXPECT_EQ(confirm_level(6, 1), 0);
-  EXPECT_EQ(confirm_level(7, 1), 1);
-  EXPECT_EQ(confirm_level(7, 0), 1);
+  EXPECT_EQ(confirm_level(MetadataEpoch(6), 1), 0);
+  EXPECT_EQ(confirm_level(MetadataEpoch(7), 1), 1);
+  EXPECT_EQ(confirm_level(MetadataEpoch(7), 0), 1);
 }
 
 TEST(FormationTest, MovesVotesToRacksThatJoinLater) {
@@ -389,7 +391,7 @@ TEST(FormationTest, MovesVotesToRacksThatJoinLater) {
   for (const char* rack : {"rack2", "rack2", "rack3"}) cluster.add_node(1).options.rack = rack;
   ASSERT_TRUE(cluster.start_all_nodes());
   cluster.simulation.run_for(10s);
-  const Epoch epoch = cluster.nodes[0].get_metadata().get_epoch();
+  const MetadataEpoch epoch = cluster.nodes[0].get_metadata().get_epoch();
   cluster.simulation.run_for(10s);
   EXPECT_EQ(cluster.nodes[0].get_metadata().get_epoch(), epoch);
   for (size_t index = 0; index < 5; ++index) cluster.nodes[index].machine->cut_power();

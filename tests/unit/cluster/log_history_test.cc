@@ -7,13 +7,16 @@ namespace {
 // Applies one entry for each of `leader_nonces`. The second raises the feature level to 2.
 // The entries after `last_command_epoch` are empty.
 rpc::LogHistory make_history(const std::vector<uint64_t>& leader_nonces,
-                             Epoch last_command_epoch = 1000) {
-  MetadataState state{.topology = std::make_shared<const Topology>(Topology{.epoch = 7}),
-                      .schema = std::make_shared<const Schema>()};
-  const AdmissionCommand upgrade{.confirmed_feature_level = std::pair<Epoch, uint16_t>(7, 2)};
+                             MetadataEpoch last_command_epoch = MetadataEpoch(1000)) {
+  MetadataState state{
+      .topology = std::make_shared<const Topology>(Topology{.epoch = MetadataEpoch(7)}),
+      .schema = std::make_shared<const Schema>()};
+  const AdmissionCommand upgrade{.confirmed_feature_level =
+                                     std::pair<MetadataEpoch, uint16_t>(7, 2)};
   for (const uint64_t nonce : leader_nonces) {
-    const std::string command = encode_command(state.epoch == 1 ? upgrade : AdmissionCommand());
-    EXPECT_OK(state.apply_entry({.index = state.epoch + 1,
+    const std::string command =
+        encode_command(state.epoch == MetadataEpoch(1) ? upgrade : AdmissionCommand());
+    EXPECT_OK(state.apply_entry({.index = state.get_next_index(),
                                  .command = state.epoch < last_command_epoch ? command : "",
                                  .leader_nonce = nonce}));
   }
@@ -44,8 +47,8 @@ TEST(LogHistoryTest, EvictedSegmentIsNoDifference) {
 }
 
 TEST(LogHistoryTest, EmptyEntryConflictsOnlyWithACommand) {
-  const rpc::LogHistory history = make_history({1, 1, 2, 3}, 2);
-  EXPECT_FALSE(history.conflicts_with(make_history({1, 1, 4, 4, 5}, 2)));
+  const rpc::LogHistory history = make_history({1, 1, 2, 3}, MetadataEpoch(2));
+  EXPECT_FALSE(history.conflicts_with(make_history({1, 1, 4, 4, 5}, MetadataEpoch(2))));
   EXPECT_TRUE(history.conflicts_with(make_history({1, 1, 1})));
 }
 

@@ -663,7 +663,7 @@ TEST_F(QuorumRecoveryTest, NodeThatHasOnlySeenMoreElectionsRejoins) {
   ASSERT_OK(create_keyspace(0, "first"));
   cluster.simulation.run_for(1s);
   ASSERT_EQ(cluster.get_consensus_status(nodes[0]).leader, nodes[0].get_id());
-  const Epoch epoch = nodes[0].get_metadata().get_epoch();
+  const MetadataEpoch epoch = nodes[0].get_metadata().get_epoch();
   const std::set<NodeId> lost_nodes = {nodes[1].get_id(), nodes[2].get_id()};
   nodes[0].machine->cut_power();
   cluster.simulation.run_for(10s);

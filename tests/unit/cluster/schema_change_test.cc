@@ -167,7 +167,8 @@ TEST(MetadataStateTest, AppliesACommandOnceEvenAfterItsOutcomeIsEvicted) {
     return Command(SchemaCommand{generate_uuid(random), state.epoch, std::move(change)});
   };
   const auto apply_command = [&](const Command& command) {
-    ASSERT_OK(state.apply_entry({state.epoch + 1, 1, std::string(serialize(command).view())}));
+    ASSERT_OK(
+        state.apply_entry({state.get_next_index(), 1, std::string(serialize(command).view())}));
   };
   const Command creation = make_command(make_keyspace("features"));
   apply_command(creation);
@@ -176,7 +177,8 @@ TEST(MetadataStateTest, AppliesACommandOnceEvenAfterItsOutcomeIsEvicted) {
     apply_command(creation);
     ASSERT_TRUE(state.schema->keyspaces.empty());
   }
-  EXPECT_EQ(get_error_code(state.apply_entry({state.epoch + 1, 1, "\xff"})), ErrorCode::corruption);
+  EXPECT_EQ(get_error_code(state.apply_entry({state.get_next_index(), 1, "\xff"})),
+            ErrorCode::corruption);
 }
 
 // Each client creates and drops keyspaces of its own. A repeated application would give a creation
@@ -286,7 +288,7 @@ TEST(OversizedSchemaTest, KnownIssueNoNodeJoinsASchemaAboveTheMessageLimit) {
     table.columns.push_back({fmt::format("c{}", index), large_type});
   }
   ASSERT_OK(cluster.simulation.run_task(*member.machine, [&]() -> Task<Result<LogUpdate>> {
-    const Epoch epoch = member.get_metadata().get_epoch();
+    const MetadataEpoch epoch = member.get_metadata().get_epoch();
     Transport transport(*member.rpc);
     transport.set_cluster_id(member.get_metadata().get_topology().cluster_id);
     const ProposalRequest request{

@@ -121,7 +121,7 @@ class TokenGroupingTest : public testing::Test {
   }
 
   MetadataVersion version_;
-  Epoch epoch_ = 0;
+  MetadataEpoch epoch_;
 };
 
 TEST_F(TokenGroupingTest, DiffersFromDriversOnlyInTheLaterTokensOfAGroup) {

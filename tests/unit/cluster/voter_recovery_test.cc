@@ -23,7 +23,7 @@ class VoterRecoveryTest : public testing::Test {
     for (NodeId id = 0; id < node_count; ++id) {
       topology.nodes.push_back({.id = id, .incarnation = id + 1U});
     }
-    state = {.epoch = kLastIndex,
+    state = {.epoch = MetadataEpoch(kLastIndex),
              .topology = std::make_shared<const Topology>(std::move(topology)),
              .schema = std::make_shared<const Schema>(Schema{.feature_level = feature_level}),
              .voters = voters};

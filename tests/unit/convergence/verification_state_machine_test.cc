@@ -14,8 +14,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr Exclusion kLocalSuspension{.node = 0, .epoch = 5};
-constexpr Exclusion kPeerSuspension{.node = 1, .epoch = 6};
+constexpr Exclusion kLocalSuspension{.node = 0, .epoch = MetadataEpoch(5)};
+constexpr Exclusion kPeerSuspension{.node = 1, .epoch = MetadataEpoch(6)};
 constexpr uint16_t kLevelOfRelease030 = 4;
 
 // Node 0 is the local one. Each node is a replica of the only table.
@@ -29,7 +29,7 @@ cluster::ClusterMetadata make_metadata(NodeId node_count,
   schema.feature_level = feature_level;
   cluster::Topology topology;
   for (NodeId id = 0; id < node_count; ++id) topology.nodes.push_back({.id = id, .tokens = {id}});
-  cluster::ClusterMetadata metadata(10, std::make_shared<Schema>(std::move(schema)),
+  cluster::ClusterMetadata metadata(MetadataEpoch(10), std::make_shared<Schema>(std::move(schema)),
                                     std::make_shared<cluster::Topology>(std::move(topology)), 0);
   run_in_simulation([&] { return metadata.compute_placement(nullptr); });
   return metadata;
@@ -179,9 +179,10 @@ class EventOrderTest : public testing::TestWithParam</*has_waiver=*/bool> {
       if (execution.history.barrier != none) break;
       add_successor(execution, "barrier", [&](auto& machine, History& history) {
         // Both nodes have been suspended again since the ended exclusions.
-        machine.record_log_barrier(barrier == exclusions_in_force
-                                       ? std::set{kLocalSuspension, kPeerSuspension}
-                                       : std::set<Exclusion>{{0, 8}, {1, 9}});
+        machine.record_log_barrier(
+            barrier == exclusions_in_force
+                ? std::set{kLocalSuspension, kPeerSuspension}
+                : std::set<Exclusion>{{0, MetadataEpoch(8)}, {1, MetadataEpoch(9)}});
         history.barrier = barrier;
       });
     }

@@ -542,17 +542,17 @@ TEST(TypeHistoryTest, EvictedNameGetsANewGeneration) {
 
 TEST(SchemaCommandTest, DelayedProposalDiscardsNoDataOfALaterChange) {
   cluster::MetadataState state{
-      .topology = std::make_shared<cluster::Topology>(cluster::Topology{.epoch = 1}),
+      .topology = std::make_shared<cluster::Topology>(cluster::Topology{.epoch = MetadataEpoch(1)}),
       .schema = std::make_shared<Schema>(Schema{.feature_level = kLatestFeatureLevel})};
-  const auto apply_change = [&](SchemaChange change, cluster::Epoch base_epoch) {
-    Random random(state.epoch);
+  const auto apply_change = [&](SchemaChange change, MetadataEpoch base_epoch) {
+    Random random(state.epoch.get_value());
     const cluster::SchemaCommand command{generate_uuid(random), base_epoch, std::move(change)};
-    EXPECT_OK(
-        state.apply_entry({.index = state.epoch + 1, .command = cluster::encode_command(command)}));
+    EXPECT_OK(state.apply_entry(
+        {.index = state.get_next_index(), .command = cluster::encode_command(command)}));
     return state.outcomes.back().error_code;
   };
   for (const std::string name : {"test", "other"}) apply_change(CreateKeyspace{name}, state.epoch);
-  const cluster::Epoch base_epoch = state.epoch;
+  const MetadataEpoch base_epoch = state.epoch;
   apply_change(DropKeyspace{"test"}, state.epoch);
   apply_change(CreateKeyspace{"test"}, state.epoch);
   EXPECT_EQ(apply_change(DropKeyspace{"test"}, base_epoch), ErrorCode::not_ready);
@@ -562,13 +562,14 @@ TEST(SchemaCommandTest, DelayedProposalDiscardsNoDataOfALaterChange) {
 
 TEST(TypeHistoryTest, DelayedStartCommandErasesNoHistory) {
   cluster::MetadataState state{
-      .topology = std::make_shared<cluster::Topology>(cluster::Topology{.epoch = 1}),
+      .topology = std::make_shared<cluster::Topology>(cluster::Topology{.epoch = MetadataEpoch(1)}),
       .schema = std::make_shared<Schema>()};
   const auto apply_command = [&](const cluster::Command& command) {
-    EXPECT_OK(state.apply_entry({.index = state.epoch + 1, .command = encode_command(command)}));
+    EXPECT_OK(
+        state.apply_entry({.index = state.get_next_index(), .command = encode_command(command)}));
   };
   const auto apply_change = [&](SchemaChange change) {
-    Random random(state.epoch);
+    Random random(state.epoch.get_value());
     apply_command(cluster::SchemaCommand{generate_uuid(random), state.epoch, std::move(change)});
   };
   apply_change(CreateKeyspace{"test"});

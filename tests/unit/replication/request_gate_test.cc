@@ -21,7 +21,7 @@ class RequestGateTest : public testing::Test {
     planned_epoch = get_epoch(2);
   }
 
-  uint64_t get_epoch(size_t node_index) {
+  MetadataEpoch get_epoch(size_t node_index) {
     return cluster.get_node(node_index).cluster_services[0]->get_metadata()->get_epoch();
   }
   void change_schema(const SchemaChange& change) {
@@ -74,7 +74,7 @@ class RequestGateTest : public testing::Test {
   }
 
   ReplicaCluster cluster{{{1}, {1}, {1}}};
-  uint64_t planned_epoch = 0;
+  MetadataEpoch planned_epoch;
   const std::vector<std::optional<ErrorCode>> all_stale{3, ErrorCode::stale_metadata};
 };
 
