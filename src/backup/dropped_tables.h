@@ -17,7 +17,7 @@ struct BackupContext;
 
 // The data that a DROP or a TRUNCATE removed.
 struct DroppedTable {
-  TableId table_id = 0;
+  TableId table_id;
   std::string snapshot_name;
   WallSeconds drop_time = 0;  // When this node learned of it.
   // Has only this table. Present while the snapshot is pending; the stores keep the data meanwhile.

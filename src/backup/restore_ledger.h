@@ -24,8 +24,8 @@ struct SourceColumn {
 
 struct RestoredTable {
   std::string source_keyspace;
-  TableId source_id = 0;
-  TableId target_id = 0;  // A DROP or TRUNCATE of the target therefore voids the entry.
+  TableId source_id;
+  TableId target_id;  // A DROP or TRUNCATE of the target therefore voids the entry.
   std::vector<std::string> absent_columns;  // Not restored, as the target had no such name.
   bool is_finished = false;
   // Format version 1 has none of the following.

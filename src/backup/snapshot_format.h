@@ -43,7 +43,7 @@ struct SnapshotRecord {
   static constexpr std::string_view kFileExtension = "data";
   static constexpr auto kFileSizes = &SnapshotManifest::data_file_sizes;
 
-  TableId table_id = 0;
+  TableId table_id;
   convergence::ChunkData partitions;
   uint64_t file_id = 0;  // Reveals a file of another snapshot or core.
   WIDECORE_FIELDS(table_id, partitions, file_id)
@@ -55,7 +55,7 @@ struct SnapshotIndexRecord {
   static constexpr std::string_view kFileExtension = "index";
   static constexpr auto kFileSizes = &SnapshotManifest::index_file_sizes;
 
-  TableId table_id = 0;
+  TableId table_id;
   std::vector<std::pair<Token, uint64_t>> partition_hashes;
   uint64_t file_id = 0;
   WIDECORE_FIELDS(table_id, partition_hashes, file_id)

@@ -10,7 +10,7 @@ namespace widecore::backup {
 
 // A partition of a snapshot, or one part of a large one.
 struct SnapshotPart {
-  TableId table_id = 0;
+  TableId table_id;
   convergence::ChunkPartition partition;
 };
 

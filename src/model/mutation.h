@@ -7,13 +7,14 @@
 namespace widecore {
 
 inline void append_partition_key(ByteBuffer& output, const PartitionKey& key) {
-  append_varint(output, key.table_id);
+  append_varint(output, key.table_id.get_value());
   append_little_endian(output, key.token);
   append_sized_bytes(output, key.bytes);
 }
 
 inline PartitionKey read_partition_key(ByteReader& reader) {
-  return {reader.read_varint(), reader.read_little_endian<Token>(), reader.read_sized_bytes()};
+  return {TableId(reader.read_varint()), reader.read_little_endian<Token>(),
+          reader.read_sized_bytes()};
 }
 
 // An atomic change to one partition. It does not own its bytes.

@@ -77,7 +77,7 @@ inline PositionRange get_unread_range(const Slice& slice, Bytes resume_position)
 
 // Reads the partitions of one table in (token, key) order. The token range does not wrap.
 struct ScanCommand {
-  TableId table_id = 0;
+  TableId table_id;
   Token first_token = kMinToken;  // Inclusive.
   Bytes after_key;                // Partitions of `first_token` up to this key are skipped.
   Token last_token = kMaxToken;   // Inclusive.

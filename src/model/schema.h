@@ -69,7 +69,7 @@ struct TableSchema {
   std::string keyspace;
   std::string name;
   // Identifies the table's data. TRUNCATE replaces it. System tables have 0.
-  TableId table_id = 0;
+  TableId table_id;
   // The id that clients see. It is constant from CREATE to DROP.
   Uuid uuid;
   // Schema::change_count at the last change of this table or of a user type in it. A prepared
@@ -118,7 +118,7 @@ struct Schema {
   Uuid version;
   uint64_t change_count = 0;
   // An id below this one that no table has belongs to a dropped or truncated table.
-  TableId next_table_id = 1;
+  TableId next_table_id{1};
   std::shared_ptr<const RoleMap> roles = std::make_shared<RoleMap>();
   // Null until every node of the cluster runs a version that records it.
   std::shared_ptr<const TypeHistory> type_history;

@@ -110,7 +110,7 @@ struct DropType {
 // Fails with `conflict` unless the table has `table_id` and one of the two stages.
 struct SetLegacyKeyStage {
   QualifiedName target;
-  TableId table_id = 0;
+  TableId table_id;
   LegacyKeyStage old_stage{};
   LegacyKeyStage new_stage{};
   WIDECORE_FIELDS(target, table_id, old_stage, new_stage)

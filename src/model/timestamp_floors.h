@@ -33,7 +33,7 @@ struct FloorChange {
 
 // The estimates that an upgrade to Feature::timestamp_floors has yet to commit.
 struct FloorEstimation {
-  TableId table_id_limit = 0;  // The tables from this id on were created after the upgrade.
+  TableId table_id_limit;  // The tables from this id on were created after the upgrade.
   // Whether the nodes have recorded what a table purged before a raise of its gc_grace_seconds.
   bool has_former_horizons = false;
   WIDECORE_FIELDS(table_id_limit, has_former_horizons)

@@ -32,7 +32,7 @@ constexpr uint32_t get_owning_core(Token token, uint32_t core_count, uint32_t ig
 
 // Identifies a partition. The comparison is the storage order. `bytes` is not owned.
 struct PartitionKey {
-  TableId table_id = 0;
+  TableId table_id;
   Token token = 0;
   Bytes bytes;
 

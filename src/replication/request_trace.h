@@ -17,7 +17,7 @@ struct RequestTrace {
   // A shorter wait explains no slow request, and is not recorded.
   static constexpr Duration kMinWait = 500us;
 
-  TableId table_id = 0;
+  TableId table_id;
   std::optional<Token> token;         // Of the last partition that was accessed by itself.
   Duration disk_wait{};               // For this node's storage.
   Duration peer_wait{};               // For other nodes, including their queues and disks.

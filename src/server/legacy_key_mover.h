@@ -33,7 +33,7 @@ class LegacyKeyMover {
 
   // The progress in one stage of one table.
   struct Cursor {
-    TableId table_id = 0;
+    TableId table_id;
     LegacyKeyStage stage = LegacyKeyStage::stored;
     std::string table_name;
     Token token = kMinToken;

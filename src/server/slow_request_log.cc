@@ -78,7 +78,7 @@ std::string SlowRequestLog::describe_request(const SlowRequest& request) const {
     line += fmt::format(" peer={} peer_core={}", format_ip_address(trace.peer->address.ip),
                         trace.peer->core);
   }
-  if (trace.table_id != 0) {
+  if (trace.table_id != TableId()) {
     line += " table=" + find_table_name(cluster_.get_metadata()->get_schema(), trace.table_id);
   }
   if (const auto token = trace.find_slowest_token()) line += fmt::format(" token={}", *token);

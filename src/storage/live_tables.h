@@ -22,7 +22,7 @@ class LiveTables {
 
  private:
   std::vector<TableId> live_ids_;
-  TableId next_id_ = 0;
+  TableId next_id_;
 };
 
 }  // namespace widecore::storage

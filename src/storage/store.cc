@@ -534,7 +534,7 @@ bool Store::has_unflushed_data(TableId table_id) const {
 std::vector<TableId> Store::list_unflushed_tables() const {
   const MemtableSet::Pin pin(components_.memtables);
   std::vector<TableId> table_ids;
-  for (auto key = pin.find_next_key({0, kMinToken, {}}); key;
+  for (auto key = pin.find_next_key({TableId(), kMinToken, {}}); key;
        key = pin.find_next_key({key->table_id + 1, kMinToken, {}})) {
     table_ids.push_back(key->table_id);
     if (key->table_id == std::numeric_limits<TableId>::max()) break;

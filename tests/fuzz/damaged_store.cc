@@ -8,7 +8,7 @@
 namespace widecore::storage {
 namespace {
 
-constexpr TableId kTableId = 1;
+constexpr TableId kTableId{1};
 constexpr int kPartitionCount = 24;
 constexpr size_t kMaxEditCount = 8;
 constexpr size_t kSectorSize = 512;

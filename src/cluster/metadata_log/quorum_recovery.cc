@@ -9,7 +9,7 @@ namespace {
 
 // A lost node that returns after at most this many elections, and no change, has not diverged.
 constexpr int kEmptyEntryCount = 1000;
-constexpr TableId kMinSkippedTableIdCount = 1'000'000;
+constexpr uint64_t kMinSkippedTableIdCount = 1'000'000;
 // Column ids index arrays, so fewer are skipped.
 constexpr ColumnId kSkippedColumnIdCount = 1024;
 
@@ -49,8 +49,8 @@ Task<Result<>> pause_member(const NodeInfo& node, bool is_lost, NodeId requester
 std::shared_ptr<const Schema> skip_lost_ids(const Schema& old_schema) {
   auto schema = std::make_shared<Schema>(old_schema);
   // The random part separates two recoveries from one state.
-  schema->next_table_id +=
-      kMinSkippedTableIdCount + get_random().draw_below(kMinSkippedTableIdCount);
+  schema->next_table_id = schema->next_table_id + kMinSkippedTableIdCount +
+                          get_random().draw_below(kMinSkippedTableIdCount);
   if (schema->type_history != nullptr && is_feature_enabled(*schema, Feature::recovery_nonces)) {
     auto history = std::make_shared<TypeHistory>(*schema->type_history);
     history->recovery_nonce = get_random()() | 1;
@@ -140,7 +140,9 @@ Result<RaftRecord> make_successor_record(MetadataState state, const SurvivingSta
 Result<> check_no_lost_field_is_reused(const MetadataState& state, const SchemaChange& change) {
   const auto* alteration = std::get_if<AlterType>(&change);
   // Each recovery skips table ids, including one that LogHistory::recoveries does not record.
-  if (alteration == nullptr || state.schema->next_table_id < kMinSkippedTableIdCount) return {};
+  if (alteration == nullptr || state.schema->next_table_id < TableId(kMinSkippedTableIdCount)) {
+    return {};
+  }
   const auto& [keyspace_name, type_name] = alteration->target;
   const auto keyspace = state.schema->find_keyspace(keyspace_name);
   if (keyspace == nullptr || !keyspace->user_types.contains(type_name)) return {};

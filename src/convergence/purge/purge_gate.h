@@ -77,7 +77,7 @@ class PurgeGate final : public replication::PurgeHooks {
 
  private:
   struct Table {
-    TableId id = 0;
+    TableId id;
     uint32_t gc_grace_seconds = 0;
     std::shared_ptr<const std::vector<ColumnId>> dropped_columns;
     bool uses_floor = false;

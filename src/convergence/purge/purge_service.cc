@@ -272,7 +272,7 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   if (!status && status.error().code == ErrorCode::conflict && round.min_replay_time != 0) {
     // After the announcement of a batch replay, the round ends as after a failed settling.
     round.min_replay_time = 0;
-    round.settled_table_id_limit = 0;
+    round.settled_table_id_limit = TableId();
     const Error refusal = std::move(status.error());
     status = co_await raise_fence_and_horizon(round, state.epoch);
     if (status) {

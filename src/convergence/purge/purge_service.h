@@ -41,7 +41,7 @@ struct PurgeRound {
   // At most min_write_time. Every logged batch from before it was complete when the round began.
   WallSeconds min_replay_time = 0;
   // No batch log from this table id on existed when the batches were settled.
-  TableId settled_table_id_limit = 0;
+  TableId settled_table_id_limit;
   // The answer of each replica of any keyspace. If its process restarts, the round fails.
   std::map<NodeId, PurgeProbeResponse> probes;
 };

@@ -58,7 +58,7 @@ std::optional<WallSeconds> PurgeState::find_first_write_time(TableId table_id) c
 }
 
 TableId PurgeState::get_table_id_limit() const {
-  TableId limit = 0;
+  TableId limit;
   for (const auto& [first_token, state] : ranges_) {
     limit = std::max(limit, state.horizon.table_id_limit);
   }

@@ -20,7 +20,7 @@ namespace widecore::convergence {
 struct PurgeHorizon {
   WallSeconds time = 0;
   // Tables from this id on were created after the round began, so it did not repair them.
-  TableId table_id_limit = 0;
+  TableId table_id_limit;
   WIDECORE_FIELDS(time, table_id_limit)
 
   // The time before which a table's tombstones and expired cells may be purged.
@@ -40,7 +40,7 @@ struct RangePurgeState {
   WallSeconds min_replay_time = 0;
   PurgeHorizon horizon;
   // Raised with min_copy_epoch. No round has included the replicas of the tables from this id on.
-  TableId fenced_table_id_limit = 0;
+  TableId fenced_table_id_limit;
   // Raised with the horizon. No write that violates this version of the TimestampFloors can still
   // be stored in the range.
   uint64_t floor_version = 0;

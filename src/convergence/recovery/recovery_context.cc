@@ -114,7 +114,7 @@ Task<> RecoveryContext::publish_restrictions() {
   const bool predates_purge_round = std::ranges::any_of(state.losses, &Loss::predates_purge_round);
   for (Restrictions& core_restrictions : restrictions) {
     core_restrictions.predates_purge_round = predates_purge_round;
-    if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(0);
+    if (!pending_pull_sources.empty()) core_restrictions.lost.add_tables_from(TableId());
     for (TableSpans* spans : {&core_restrictions.unverified, &core_restrictions.unwitnessed,
                               &core_restrictions.unchecked}) {
       spans->add_spans(unknown);

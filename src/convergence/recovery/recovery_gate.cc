@@ -6,12 +6,12 @@ namespace widecore::convergence {
 
 TableSpans TableSpans::make_all_tables() {
   TableSpans spans;
-  spans.add_tables_from(0);
+  spans.add_tables_from(TableId());
   return spans;
 }
 
 void TableSpans::add_span(TableId table_id, TokenSpan span) {
-  if (table_id == Loss::kAllTables) return add_tables_from(0);
+  if (table_id == Loss::kAllTables) return add_tables_from(TableId());
   spans_[table_id].push_back(span);
 }
 
@@ -35,9 +35,9 @@ bool TableSpans::overlaps_span(TableId table_id, TokenSpan span) const {
 }
 
 RecoveryGate::RecoveryGate(const PurgeGate& purge_gate) : purge_gate_(purge_gate) {
-  restrictions_.unverified.add_tables_from(0);
-  restrictions_.unchecked.add_tables_from(0);
-  restrictions_.unwitnessed.add_tables_from(0);
+  restrictions_.unverified.add_tables_from(TableId());
+  restrictions_.unchecked.add_tables_from(TableId());
+  restrictions_.unwitnessed.add_tables_from(TableId());
 }
 
 bool RecoveryGate::can_serve_reads(TableId table_id, Token first, Token last) const {

@@ -51,7 +51,7 @@ bool has_reached_positions(const LogPositions& positions, const LogPositions& re
 
 // Data of one core that must be copied from the other replicas before it is read.
 struct Loss {
-  static constexpr TableId kAllTables = 0;
+  static constexpr TableId kAllTables{0};
 
   uint32_t core = 0;
   TableId table_id = kAllTables;

@@ -12,7 +12,7 @@ namespace widecore::convergence {
 // Tokens of one table and one ring range that the local node replicates, in the current placement
 // or the next.
 struct ReplicatedSpan {
-  TableId table_id = 0;
+  TableId table_id;
   TokenSpan span;
   std::shared_ptr<const ReplicaMap> placement;
   std::vector<NodeId> other_replicas;    // Without dead nodes that are being removed.

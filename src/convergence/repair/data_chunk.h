@@ -43,7 +43,7 @@ struct DataBoundary {
 
 // Selects the data of one repair step.
 struct ChunkBounds {
-  TableId table_id = 0;
+  TableId table_id;
   StripeSlice slice;
   DataBoundary start;
   Token last_token = kMaxToken;

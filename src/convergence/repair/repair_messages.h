@@ -77,7 +77,7 @@ struct PushRequest {
   static constexpr rpc::Verb kVerb = make_repair_verb(82);
   using Response = std::monostate;
 
-  TableId table_id = 0;
+  TableId table_id;
   replication::MutationStamp stamp;
   ChunkData data;
   WIDECORE_FIELDS(table_id, stamp, data)

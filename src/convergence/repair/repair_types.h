@@ -56,7 +56,7 @@ enum class FragmentKind : uint8_t { header, row, range_tombstone };
 
 // A fragment that `holder` stores and `other` does not, or not in that version.
 struct ReplicaDifference {
-  TableId table_id = 0;
+  TableId table_id;
   Token token = 0;
   std::string key;
   FragmentKind kind = FragmentKind::row;

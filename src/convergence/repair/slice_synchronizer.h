@@ -8,7 +8,7 @@ namespace widecore::convergence {
 // Data for which this core and each peer's core own every token.
 struct SliceJob {
   RepairMode mode = RepairMode::repair;
-  TableId table_id = 0;
+  TableId table_id;
   WallSeconds gc_grace_seconds = 0;
   TokenSpan span;
   StripeSlice slice;

@@ -26,7 +26,7 @@ struct SpanSizeRequest {
   static constexpr rpc::Verb kVerb = make_stream_verb(117);
   using Response = uint64_t;
 
-  TableId table_id = 0;
+  TableId table_id;
   storage::TokenSpan span;
   WIDECORE_FIELDS(table_id, span)
 };
@@ -44,7 +44,7 @@ struct OpenStreamRequest {
   static constexpr rpc::Verb kVerb = make_stream_verb(118);
   using Response = OpenStreamResponse;
 
-  TableId table_id = 0;
+  TableId table_id;
   storage::TokenSpan span;
   uint32_t receiver_core = 0;
   uint32_t receiver_core_count = 0;

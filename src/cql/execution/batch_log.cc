@@ -96,7 +96,7 @@ ByteBuffer encode_row(Bytes position, std::span<Cell> cells, Tombstone tombstone
 struct BatchLog::StoredMutation {
   Bytes keyspace;
   Bytes table;
-  TableId table_id = 0;
+  TableId table_id;
   Bytes key;
   Bytes partition;
   WIDECORE_FIELDS(keyspace, table, table_id, key, partition)

@@ -43,7 +43,7 @@ class BatchLog {
   // Identifies a row of a keyspace's batch log.
   struct RowKey {
     std::string keyspace;
-    TableId table_id = 0;
+    TableId table_id;
     std::string bucket_key;
     std::string position;
     ConsistencyLevel write_consistency = ConsistencyLevel::quorum;

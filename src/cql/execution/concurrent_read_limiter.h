@@ -32,7 +32,7 @@ class ConcurrentReadLimiter {
   // Reserves between 1 and `max_read_count` reads.
   Reservation reserve_reads(TableId table_id, size_t max_read_count) {
     if (is_heap_exhausted()) return {};
-    const size_t estimate = result_sizes_[table_id % result_sizes_.size()];
+    const size_t estimate = result_sizes_[table_id.get_value() % result_sizes_.size()];
     const size_t read_bytes = estimate == 0 ? kUnknownResultBytes : estimate;
     // The other half remains for later requests.
     const size_t max_bytes = std::min(kMaxRequestBytes, memory_.get_available_units() / 2);
@@ -51,7 +51,7 @@ class ConcurrentReadLimiter {
 
   // The estimate is a maximum that decays slowly, since a table may mix small and large rows.
   void record_result(TableId table_id, size_t result_bytes) {
-    size_t& estimate = result_sizes_[table_id % result_sizes_.size()];
+    size_t& estimate = result_sizes_[table_id.get_value() % result_sizes_.size()];
     estimate = std::max({result_bytes, kMinResultBytes, estimate - estimate / kMaxReadCount});
   }
 

@@ -139,7 +139,8 @@ class DeliveryTracker {
 
   // The low bits of a token select its preferred replica, and the high bits its core.
   static size_t get_slot_index(const PartitionKey& key) {
-    return ((static_cast<uint64_t>(key.token) >> 16) + key.table_id) % kLastWriteSlotCount;
+    return ((static_cast<uint64_t>(key.token) >> 16) + key.table_id.get_value()) %
+           kLastWriteSlotCount;
   }
 
   LogSequence get_watermark(StreamId stream_id, NodeId peer);

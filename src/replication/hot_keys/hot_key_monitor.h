@@ -12,7 +12,7 @@ namespace widecore::replication {
 
 // The estimated recent request rates of one partition on one core.
 struct PartitionRate {
-  TableId table_id = 0;
+  TableId table_id;
   Token token = 0;
   std::string key;
   // Both include rejected requests.
@@ -56,7 +56,7 @@ class HotKeyMonitor {
 
   // An entry of the Space-Saving sketch.
   struct Candidate {
-    TableId table_id = 0;
+    TableId table_id;
     std::string key;
     // The samples since the key entered the sketch: a lower bound.
     uint32_t read_count = 0;
@@ -67,7 +67,7 @@ class HotKeyMonitor {
   };
 
   struct HotKey {
-    TableId table_id = 0;
+    TableId table_id;
     Token token = 0;
     bool is_heavy = false;
     uint32_t rejection_count = 0;  // In the current window.

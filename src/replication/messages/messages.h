@@ -132,12 +132,12 @@ inline CheckHeader read_check_header(ByteReader& reader) {
 
 // A check does not depend on the key's bytes.
 inline void append_checked_key(ByteBuffer& output, const PartitionKey& key) {
-  append_varint(output, key.table_id);
+  append_varint(output, key.table_id.get_value());
   append_little_endian(output, key.token);
 }
 
 inline PartitionKey read_checked_key(ByteReader& reader) {
-  return {.table_id = reader.read_varint(), .token = reader.read_little_endian<Token>()};
+  return {.table_id = TableId(reader.read_varint()), .token = reader.read_little_endian<Token>()};
 }
 
 }  // namespace widecore::replication

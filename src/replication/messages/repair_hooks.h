@@ -11,7 +11,7 @@ namespace widecore::replication {
 
 // A PartitionKey that owns its bytes.
 struct OwnedPartitionKey {
-  TableId table_id = 0;
+  TableId table_id;
   Token token = 0;
   std::string bytes;
   WIDECORE_FIELDS(table_id, token, bytes)

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kFetchTimeout = 100ms;
 
 uint64_t count_retired_table_ids(const Schema& schema) {
-  uint64_t count = schema.next_table_id;
+  uint64_t count = schema.next_table_id.get_value();
   for (const auto& [name, keyspace] : schema.keyspaces) count -= keyspace->tables.size();
   return count;
 }

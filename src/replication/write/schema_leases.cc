@@ -24,7 +24,7 @@ struct LeaseRequest {
   static constexpr rpc::Verb kVerb = kSchemaLeaseVerb;
   using Response = std::monostate;
 
-  TableId table_id = 0;
+  TableId table_id;
   MetadataEpoch placement_version;
   MetadataEpoch schema_epoch;
   // The receiver confirms only once it has this epoch. It then refuses the older definition, so no

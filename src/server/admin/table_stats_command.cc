@@ -68,7 +68,8 @@ Task<Result<Json>> execute_table_stats(AdminCall& call) {
       rows.push_back(std::move(row));
     }
   }
-  Json others = co_await describe_table(call.node, std::string(TableMetrics::kOtherTables), 0);
+  Json others =
+      co_await describe_table(call.node, std::string(TableMetrics::kOtherTables), TableId());
   if (others["read"]["count"] != 0 || others["write"]["count"] != 0)
     rows.push_back(std::move(others));
   co_return Json{{"tables", std::move(rows)}};

@@ -24,7 +24,7 @@ constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kQueryTimeout = 5s;
 
 struct PartitionLoad {
-  TableId table_id = 0;
+  TableId table_id;
   Token token = 0;
   std::string key;
   double reads_per_second = 0;

@@ -19,7 +19,7 @@ namespace widecore::server {
 
 // The reads or the writes of a partition that has a large share of a core's requests.
 struct HeavyKey {
-  TableId table_id = 0;
+  TableId table_id;
   Token token = 0;
   std::string bytes;
   bool is_write = false;

@@ -308,7 +308,7 @@ void RequestExecutor::record_latency(const RequestState& state, const Result<>& 
   histogram.record_value(to_microseconds(latency));
   ++request_count_;
   if (const TableId table_id = state.response.trace.table_id;
-      table_id != 0 && operation <= OperationKind::logged_batch) {
+      table_id != TableId() && operation <= OperationKind::logged_batch) {
     services_.options.table_metrics->record_request(table_id, operation != OperationKind::read,
                                                     latency, !result);
   }

@@ -145,13 +145,13 @@ Task<Result<LogSegment>> create_segment_file(
 }  // namespace
 
 size_t get_log_record_size(const Mutation& mutation, Bytes origin) {
-  return get_varint_size(mutation.key.table_id) + sizeof(Token) +
+  return get_varint_size(mutation.key.table_id.get_value()) + sizeof(Token) +
          get_sized_bytes_size(mutation.key.bytes) + get_sized_bytes_size(mutation.partition) +
          get_sized_bytes_size(origin);
 }
 
 void store_log_record(char* destination, const Mutation& mutation, Bytes origin) {
-  destination = store_varint(destination, mutation.key.table_id);
+  destination = store_varint(destination, mutation.key.table_id.get_value());
   store_little_endian(destination, mutation.key.token);
   destination = store_sized_bytes(destination + sizeof(Token), mutation.key.bytes);
   destination = store_sized_bytes(destination, mutation.partition);

@@ -78,7 +78,7 @@ double get_garbage_urgency(const TableMap& tables);
 bool should_purge_before_tier_merges(const TableMap& tables, const CompactionBacklog& backlog,
                                      const LsmOptions& options);
 struct SweepTarget {
-  TableId table_id = 0;
+  TableId table_id;
   Token first_token = kMinToken;
 };
 // Returns the start of a random file with any purgeable data. A cursor would have to be saved, or

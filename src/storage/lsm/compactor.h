@@ -52,7 +52,7 @@ class Compactor {
  private:
   // One pass over `spans` that merges a fixed set of runs.
   struct MergeJob {
-    TableId table_id = 0;
+    TableId table_id;
     // That of the part with the tier. A job of compact_table() has none.
     std::optional<ReadRole> role;
     SpanList spans{TokenSpan()};
@@ -66,7 +66,7 @@ class Compactor {
   // Merges the start of `span` of `inputs` into the first of them.
   struct Step {
     MergeKind kind = MergeKind::tier;
-    TableId table_id = 0;
+    TableId table_id;
     // Within `span`, they hold all data of their runs that lies in `included_spans`, and no other.
     RunList inputs;
     TokenSpan span;

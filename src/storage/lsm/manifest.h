@@ -22,7 +22,7 @@ struct ManifestRun {
 };
 
 struct ManifestTable {
-  TableId id = 0;
+  TableId id;
   std::vector<ManifestRun> runs;
   std::vector<TokenSpan> lost_spans;
   Token compaction_cursor = kMinToken;

@@ -11,7 +11,7 @@ namespace {
 constexpr double kMaxSmallTableFraction = 0.25;
 
 struct Candidate {
-  TableId table_id = 0;
+  TableId table_id;
   TokenSpan span;
   double size_bytes = 0;
   double priority = 0;

@@ -113,7 +113,7 @@ class PackedPartition {
     return reinterpret_cast<char*>(const_cast<PackedPartition*>(this)) + key_offset_;
   }
 
-  TableId table_id_ = 0;
+  TableId table_id_;
   Token token_ = 0;
   uint32_t allocation_size_ = 0;
   uint32_t contents_size_ = 0;

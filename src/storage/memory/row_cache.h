@@ -41,7 +41,7 @@ class RowCache {
   ~RowCache();
 
   HashedKey hash_key(const PartitionKey& key) const {
-    return {key, compute_hash(key.bytes, hash_seed_ + key.table_id)};
+    return {key, compute_hash(key.bytes, hash_seed_ + key.table_id.get_value())};
   }
 
   // The stages of loading what apply_change() touches into the CPU cache. Each needs the previous

@@ -216,7 +216,7 @@ absl::InlinedVector<Bytes, 8> SSTableIndex::encode_parts(ByteBuffer& header) con
   header.assign(kMagic);
   append_little_endian(header, format_version);
   append_little_endian(header, filter.probe_count);
-  append_little_endian(header, table_id);
+  append_little_endian(header, table_id.get_value());
   append_little_endian(header, last_token);
   append_little_endian(header, data_size);
   append_little_endian(header, purge_statistics.min_timestamp);
@@ -248,7 +248,7 @@ Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
                       index.format_version, kLatestFormatVersion);
   }
   index.filter.probe_count = reader.read_little_endian<uint32_t>();
-  index.table_id = reader.read_little_endian<TableId>();
+  index.table_id = TableId(reader.read_little_endian<uint64_t>());
   index.last_token = reader.read_little_endian<Token>();
   index.data_size = reader.read_little_endian<uint64_t>();
   index.purge_statistics.min_timestamp = reader.read_little_endian<Timestamp>();

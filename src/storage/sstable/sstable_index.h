@@ -47,7 +47,7 @@ struct SSTableIndex {
   static constexpr uint32_t kLatestFormatVersion = 5;
 
   uint32_t format_version = kLatestFormatVersion;
-  TableId table_id = 0;
+  TableId table_id;
   Token first_token = 0;  // Repeats first_tokens[0], which saves a lookup one cache miss.
   Token last_token = 0;
   uint64_t data_size = 0;

@@ -30,7 +30,7 @@ struct TokenSpan {
 
 // Tokens of a table for which stored data was corrupt.
 struct LostSpan {
-  TableId table_id = 0;
+  TableId table_id;
   TokenSpan span;
   WIDECORE_FIELDS(table_id, span)
 

@@ -13,7 +13,7 @@
 namespace widecore::storage {
 namespace {
 
-constexpr TableId kTable = 1;
+constexpr TableId kTable{1};
 constexpr int kFeatureCount = 10;
 constexpr int kLoadPassCount = 4;
 constexpr size_t kFlushSize = 24_MiB;

@@ -33,7 +33,7 @@ struct UserKey {
   explicit UserKey(uint64_t user) { store_big_endian(bytes.data(), user); }
   PartitionKey get_key() const {
     const Bytes view(bytes.data(), bytes.size());
-    return {1, compute_token(view), view};
+    return {TableId(1), compute_token(view), view};
   }
   std::array<char, sizeof(uint64_t)> bytes;
 };

@@ -12,16 +12,17 @@ constexpr WallSeconds kDaySeconds = 24 * 3600;
 
 TEST(PurgeHoldTest, HoldOfOneTableEndsAfterItsGracePeriodAndADay) {
   convergence::PurgeState state;
-  state.raise_hold_time(1, kRestoreTime);
+  state.raise_hold_time(TableId(1), kRestoreTime);
   const auto raise_horizon = [&](WallSeconds time) {
-    state.raise_range_state(kMinToken, kMaxToken, {.horizon = {.time = time, .table_id_limit = 3}});
+    state.raise_range_state(kMinToken, kMaxToken,
+                            {.horizon = {.time = time, .table_id_limit = TableId(3)}});
   };
   raise_horizon(kRestoreTime + kDaySeconds);
-  EXPECT_EQ(state.get_purge_horizon(1, 0, 0), 0);
-  EXPECT_EQ(state.get_purge_horizon(2, 0, 0), kRestoreTime + kDaySeconds);
+  EXPECT_EQ(state.get_purge_horizon(TableId(1), 0, 0), 0);
+  EXPECT_EQ(state.get_purge_horizon(TableId(2), 0, 0), kRestoreTime + kDaySeconds);
   raise_horizon(kRestoreTime + 2 * kDaySeconds);
-  EXPECT_EQ(state.get_purge_horizon(1, 0, 0), kRestoreTime + 2 * kDaySeconds);
-  EXPECT_EQ(state.get_purge_horizon(1, 0, 2 * kDaySeconds), 0);
+  EXPECT_EQ(state.get_purge_horizon(TableId(1), 0, 0), kRestoreTime + 2 * kDaySeconds);
+  EXPECT_EQ(state.get_purge_horizon(TableId(1), 0, 2 * kDaySeconds), 0);
 }
 
 TEST(PurgeHoldTest, WithoutAHoldOnlyPastExpiryTimesAreRaised) {

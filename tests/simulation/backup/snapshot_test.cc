@@ -59,7 +59,7 @@ TEST_F(SnapshotTest, FailsIfASpanIsLostAndRecoveredMeanwhile) {
   const auto lose_span = [&] {
     simulation_.run_task(cluster_.get_machine(2), [&]() -> Task<> {
       convergence::RecoveryContext& context = cluster_.get_first_core(2).recovery->get_context();
-      context.add_loss({.table_id = 1, .span = {0, 1}, .is_damaged = true});
+      context.add_loss({.table_id = TableId(1), .span = {0, 1}, .is_damaged = true});
       EXPECT_OK(co_await context.commit_losses());
     });
   };

@@ -799,7 +799,7 @@ TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {
   convergence::PurgeState old_state;
   old_state.raise_min_write_time(900);
   old_state.raise_range_state(
-      0, 9, {.epoch = PurgeEpoch(900), .min_replay_time = 900, .horizon = {800, 1}});
+      0, 9, {.epoch = PurgeEpoch(900), .min_replay_time = 900, .horizon = {800, TableId(1)}});
   convergence::PurgeState new_state(
       {.epoch = PurgeEpoch(901), .max_horizon_time = 100, .max_fence_time = 200});
   new_state.raise_min_write_time(300);
@@ -810,7 +810,7 @@ TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {
   EXPECT_EQ(merged_state.get_min_write_time(), 300U);
   EXPECT_EQ(merged_state.get_range_state(0),
             (convergence::RangePurgeState{
-                .epoch = PurgeEpoch(900), .min_replay_time = 200, .horizon = {100, 1}}));
+                .epoch = PurgeEpoch(900), .min_replay_time = 200, .horizon = {100, TableId(1)}}));
 }
 
 }  // namespace

@@ -18,8 +18,10 @@ TEST(PurgeStateTest, MatchesModelInAnyMergeOrder) {
       const size_t first = random.draw_below(tokens.size());
       const size_t last = random.draw_between(first, tokens.size() - 1);
       const auto draw_value = [&] { return static_cast<uint32_t>(random.draw_below(3)); };
-      const convergence::RangePurgeState raised{
-          PurgeEpoch(draw_value()), PurgeEpoch(draw_value()), draw_value(), {draw_value(), 1}};
+      const convergence::RangePurgeState raised{PurgeEpoch(draw_value()),
+                                                PurgeEpoch(draw_value()),
+                                                draw_value(),
+                                                {draw_value(), TableId(1)}};
       state.raise_range_state(tokens[first], tokens[last], raised);
       halves[random.draw_below(2)].raise_range_state(tokens[first], tokens[last], raised);
       for (size_t index = first; index <= last; ++index) expected[index].raise_to(raised);
@@ -76,7 +78,7 @@ TEST(PurgeGateTest, AppliesEachFenceToItsKindOfMutation) {
                             {.epoch = PurgeEpoch(6),
                              .min_copy_epoch = PurgeEpoch(5),
                              .min_replay_time = 100,
-                             .fenced_table_id_limit = 1});
+                             .fenced_table_id_limit = TableId(1)});
     convergence::PurgeGate gate;
     gate.install_state(state);
     const auto admits = [&](Token token, const MutationStamp& stamp) {
@@ -110,14 +112,14 @@ TEST(PurgeGateTest, LimitsHorizonByGracePeriodAndTableAge) {
               .value();
     }
     convergence::PurgeState state;
-    state.raise_range_state(0, 9, {.horizon = {.time = 1000, .table_id_limit = 3}});
+    state.raise_range_state(0, 9, {.horizon = {.time = 1000, .table_id_limit = TableId(3)}});
     convergence::PurgeGate gate;
     gate.install_state(state);
     gate.install_schema(schema);
-    EXPECT_EQ(gate.get_purge_horizon(1, 9), 970U);
-    EXPECT_EQ(gate.get_purge_horizon(1, 10), 0U);
-    EXPECT_EQ(gate.get_purge_horizon(2, 9), 0U);
-    EXPECT_EQ(gate.get_purge_horizon(3, 9), 0U);
+    EXPECT_EQ(gate.get_purge_horizon(TableId(1), 9), 970U);
+    EXPECT_EQ(gate.get_purge_horizon(TableId(1), 10), 0U);
+    EXPECT_EQ(gate.get_purge_horizon(TableId(2), 9), 0U);
+    EXPECT_EQ(gate.get_purge_horizon(TableId(3), 9), 0U);
   });
 }
 

@@ -14,7 +14,7 @@ using testing::HasSubstr;
 
 TableId get_table_id(const TestNode& node, CoreId core = 0) {
   const auto table = node.get_metadata(core).get_schema().find_table("features", "users");
-  return table ? table->table_id : 0;
+  return table ? table->table_id : TableId();
 }
 
 class SchemaChangeTest : public testing::Test {
@@ -31,8 +31,8 @@ class SchemaChangeTest : public testing::Test {
 TEST_F(SchemaChangeTest, ReturnsWhenEveryCoreOfEveryNodeHasTheChange) {
   TestNode& coordinator = cluster.nodes[6];
   for (const TestNode& node : cluster.nodes) {
-    EXPECT_NE(get_table_id(node, 0), 0);
-    EXPECT_NE(get_table_id(node, 1), 0);
+    EXPECT_NE(get_table_id(node, 0), TableId());
+    EXPECT_NE(get_table_id(node, 1), TableId());
     EXPECT_EQ(coordinator.services[1]->get_schema_version(node.get_id()),
               coordinator.get_metadata().get_schema().version);
   }
@@ -91,7 +91,7 @@ TEST_F(SchemaChangeTest, RestartsAloneFromPersistedMetadata) {
   for (TestNode& node : cluster.nodes) {
     MetadataCluster::start_node(node);
     ASSERT_OK(cluster.wait_for_start(node));
-    EXPECT_NE(get_table_id(node, 1), 0);
+    EXPECT_NE(get_table_id(node, 1), TableId());
     EXPECT_EQ(get_error_code(cluster.change_schema(node, make_keyspace("other"))),
               ErrorCode::unavailable);
     node.machine->cut_power();
@@ -156,7 +156,7 @@ TEST_F(SchemaChangeTest, LeaderThatCannotSaveIsReplaced) {
   TestNode& leader = cluster.get_node_by_id(*cluster.get_consensus_status(cluster.nodes[0]).leader);
   leader.machine->get_disk().get_options().write_error_probability = 1;
   ASSERT_OK(cluster.change_schema(leader, DropTable{{"features", "users"}}));
-  for (const TestNode& node : cluster.nodes) EXPECT_EQ(get_table_id(node, 1), 0);
+  for (const TestNode& node : cluster.nodes) EXPECT_EQ(get_table_id(node, 1), TableId());
 }
 
 TEST(MetadataStateTest, AppliesACommandOnceEvenAfterItsOutcomeIsEvicted) {

@@ -181,7 +181,7 @@ TEST_F(RequestLimitTest, ExpandedTypesOfExistingAndDroppedTablesAreLimited) {
 }
 
 TEST(ConcurrentReadLimiterTest, BoundsAllRequestsAndLeavesEachOneRead) {
-  constexpr TableId kTableId = 1;
+  constexpr TableId kTableId{1};
   ConcurrentReadLimiter limiter(32_MiB);
   limiter.record_result(kTableId, 100);
   ConcurrentReadLimiter::Reservation underestimated = limiter.reserve_reads(kTableId, 200);

@@ -13,7 +13,7 @@
 namespace widecore::replication {
 
 // The id of the first table of a cluster.
-inline constexpr TableId kTableId = 1;
+inline constexpr TableId kTableId{1};
 
 // `key` must outlive the result.
 inline PartitionKey make_partition_key(Bytes key) { return {kTableId, compute_token(key), key}; }

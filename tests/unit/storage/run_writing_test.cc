@@ -47,7 +47,7 @@ class InterruptedImportTest : public StoreFixture {
       std::string value(kValueBytes, 0);
       for (char& byte : value) byte = static_cast<char>(simulation_.get_random()());
       ASSERT_OK(write_partition(
-          make_key(std::to_string(index), 1 + index % 3),
+          make_key(std::to_string(index), TableId(1 + index % 3)),
           encode_changes(
               {{.position = make_row_position(0, 0), .liveness = {1}, .value = value}})));
     }
@@ -80,9 +80,9 @@ TEST_F(InterruptedImportTest, KnownIssueNeedsSpaceForASecondCopy) {
 }
 
 TEST_F(RunWritingTest, FlushWritesTheFilesOfManyTablesConcurrently) {
-  constexpr TableId kTableCount = 200;
+  constexpr uint64_t kTableCount = 200;
   constexpr Duration kLatency = 10ms;
-  for (TableId table_id = 1; table_id <= kTableCount; ++table_id) {
+  for (TableId table_id{1}; table_id <= TableId(kTableCount); ++table_id) {
     ASSERT_OK(write_partition(make_key("key", table_id), encode_row(0, 0)));
   }
   DiskOptions& disk_options = machine_.get_disk().get_options();
@@ -91,7 +91,7 @@ TEST_F(RunWritingTest, FlushWritesTheFilesOfManyTablesConcurrently) {
   ASSERT_OK(flush_memtables());
   EXPECT_LT(simulation_.get_elapsed_time() - start_time, 2 * kTableCount * kLatency);
   ASSERT_OK(reopen_store());
-  for (TableId table_id = 1; table_id <= kTableCount; ++table_id) {
+  for (TableId table_id{1}; table_id <= TableId(kTableCount); ++table_id) {
     EXPECT_EQ(count_rows(make_key("key", table_id)), 1);
   }
 }

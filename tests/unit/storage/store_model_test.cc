@@ -11,7 +11,7 @@ constexpr size_t kPartitionCount = 120;
 constexpr size_t kLargePartitionCount = 4;
 
 struct TestPartition {
-  TableId table_id = 0;
+  TableId table_id;
   Token token = 0;
   std::string key_bytes;
   uint8_t group_count = 0;
@@ -56,7 +56,7 @@ class StoreModelTest : public StoreFixture,
     for (size_t index = 0; index < kPartitionCount; ++index) {
       const bool is_large = index < kLargePartitionCount;
       // Pairs of keys share a token.
-      partitions_.push_back({.table_id = 1 + random_.draw_below(2),
+      partitions_.push_back({.table_id = TableId(1 + random_.draw_below(2)),
                              .token = static_cast<Token>(mix_bits(1 + index / 2)),
                              .key_bytes = std::to_string(index),
                              .group_count = static_cast<uint8_t>(is_large ? 12 : 3),
@@ -227,7 +227,7 @@ TEST_P(StoreModelTest, MatchesReferenceUnderConcurrencyAndCrashes) {
     run_task([&] { return run_workload(); });
     run_task([&] {
       std::vector<Task<>> tasks;
-      tasks.push_back(check_scan(1 + round % 2));
+      tasks.push_back(check_scan(TableId(1) + round % 2));
       tasks.push_back(run_maintenance());
       return when_all(std::move(tasks));
     });

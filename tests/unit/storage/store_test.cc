@@ -219,20 +219,20 @@ TEST_F(StoreTest, FailedFlushIsReportedAndRetried) {
 }
 
 TEST_F(StoreTest, DiscardsDroppedTablesAndKeepsUnknownOnes) {
-  for (TableId table_id = 1; table_id <= 3; ++table_id) {
+  for (TableId table_id{1}; table_id <= TableId(3); ++table_id) {
     append_rows(make_key("key", table_id), 1, 0, 1);
     EXPECT_EQ(count_rows(make_key("key", table_id)), 1);
   }
   ASSERT_OK(flush_memtables());
-  run_task([&] { store_->retain_tables({2}, 3); });
-  append_rows(make_key("key", 1), 1, 1, 2);
-  EXPECT_EQ(count_rows(make_key("key", 1)), 0);
+  run_task([&] { store_->retain_tables({TableId(2)}, TableId(3)); });
+  append_rows(make_key("key", TableId(1)), 1, 1, 2);
+  EXPECT_EQ(count_rows(make_key("key", TableId(1))), 0);
   ASSERT_OK(flush_memtables());
   simulation_.run_for(2s);
   ASSERT_OK(reopen_store());
-  EXPECT_EQ(count_rows(make_key("key", 1)), 0);
-  EXPECT_EQ(count_rows(make_key("key", 2)), 1);
-  EXPECT_EQ(count_rows(make_key("key", 3)), 1);
+  EXPECT_EQ(count_rows(make_key("key", TableId(1))), 0);
+  EXPECT_EQ(count_rows(make_key("key", TableId(2))), 1);
+  EXPECT_EQ(count_rows(make_key("key", TableId(3))), 1);
 }
 
 TEST_F(StoreTest, ListsTokensOfLogAndSSTables) {

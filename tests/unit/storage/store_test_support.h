@@ -6,7 +6,7 @@
 
 namespace widecore::storage {
 
-inline constexpr TableId kTestTable = 1;
+inline constexpr TableId kTestTable{1};
 
 inline PartitionKey make_key(Bytes bytes, TableId table_id = kTestTable) {
   return {table_id, compute_token(bytes), bytes};

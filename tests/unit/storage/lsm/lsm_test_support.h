@@ -9,7 +9,7 @@
 
 namespace widecore::storage {
 
-inline constexpr TableId kTable = 1;
+inline constexpr TableId kTable{1};
 inline constexpr const char* kDirectory = "/sstables";
 
 struct OwnedKey {

@@ -140,7 +140,7 @@ TEST_F(LsmTest, FilesOfAFailedCommitAreNotRecycled) {
     const size_t file_count = list_sstable_paths().size();
     run_task([&]() -> Task<> {
       RunWriter writer(*tree_, 0);
-      for (TableId table_id = 1; table_id <= file_count + 1; ++table_id) {
+      for (TableId table_id{1}; table_id <= TableId(file_count + 1); ++table_id) {
         writer.add_partition({table_id, 0, "other"}, partition);
       }
       EXPECT_OK(co_await writer.write_buffered());
