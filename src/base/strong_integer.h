@@ -39,6 +39,11 @@ class StrongInteger {
   {
     return StrongInteger(value_ + count);
   }
+  constexpr StrongInteger& operator+=(uint64_t count)
+    requires kHasOffsets
+  {
+    return *this = *this + count;
+  }
   constexpr StrongInteger operator-(uint64_t count) const
     requires kHasOffsets
   {

@@ -159,7 +159,8 @@ Task<cluster::ClusterOptions> make_cluster_options(const Configuration& configur
 Task<bool> has_stored_data(Node& node) {
   const auto has_rows = [&]() -> uint8_t {
     const storage::Store& store = *node.get_services().store;
-    return store.get_durable_sequence() != 0 || store.get_statistics().sstable_count != 0;
+    return store.get_durable_sequence() != storage::LogSequence() ||
+           store.get_statistics().sstable_count != 0;
   };
   co_return std::ranges::max(co_await run_on_all_cores(has_rows)) != 0;
 }

@@ -11,7 +11,7 @@ namespace widecore::storage {
 // What the manifest stores atomically with each flush.
 struct Checkpoint {
   // Every log record up to this one is in the SSTables.
-  LogSequence flushed_sequence = 0;
+  LogSequence flushed_sequence;
   bool has_lost_data = false;
   WIDECORE_FIELDS(flushed_sequence, has_lost_data)
 };

@@ -2,18 +2,19 @@
 
 #include <cstdint>
 
+#include "base/strong_integer.h"
 #include "model/mutation.h"
 
 namespace widecore::storage {
 
 // Numbers the records of one core's commit log consecutively from 1. A number that a crash left
 // unsynced is assigned again after the restart.
-using LogSequence = uint64_t;
-inline constexpr LogSequence kRetainNothing = UINT64_MAX;
+using LogSequence = StrongInteger<struct LogSequenceTag, IntegerArithmetic::offsets>;
+inline constexpr LogSequence kRetainNothing{UINT64_MAX};
 
 // A view of one commit log record.
 struct LogRecord {
-  LogSequence sequence = 0;
+  LogSequence sequence;
   Mutation mutation;
   Bytes origin;  // Opaque to storage.
 };

@@ -8,8 +8,8 @@
 namespace widecore::storage {
 
 struct RetiredLogBounds {
-  LogSequence flushed_sequence = 0;
-  LogSequence last_sequence = 0;
+  LogSequence flushed_sequence;
+  LogSequence last_sequence;
   size_t max_record_size = 0;  // Of the unflushed batches.
 };
 

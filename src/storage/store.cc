@@ -109,7 +109,8 @@ struct Store::Components {
              .alignment = options.log_alignment,
              .max_queued_bytes = budget.log_queue_bytes,
              .max_recycled_segment_count = 2 * budget.max_unsealed_segment_count,
-             .first_retained_sequence = options.retains_log_at_open ? 0 : kRetainNothing}),
+             .first_retained_sequence =
+                 options.retains_log_at_open ? LogSequence() : kRetainNothing}),
         memtables(budget.memtable_bytes, checkpoint.flushed_sequence),
         cache(budget.cache_and_index_bytes, get_random()()),
         read_path(cache, memtables, *tree),
@@ -160,7 +161,7 @@ struct Store::Components {
   const std::unique_ptr<LsmTree> tree;
   CommitLog log;
   SyncPacer sync_pacer{options.min_sync_interval, options.log_alignment};
-  LogSequence last_undeferred_sequence = 0;  // The records up to it have passed the pacer.
+  LogSequence last_undeferred_sequence;  // The records up to it have passed the pacer.
   Semaphore queue_wait_mutex{1};
   MemtableSet memtables;
   RowCache cache;
@@ -223,8 +224,8 @@ Task<Result<>> Store::Components::replay_log() {
   CO_RETURN_IF_ERROR(
       co_await log.recover_records(memtables.get_flushed_sequence(), replay, record_loss));
   const LogSequence sequence = log.get_accepted_sequence();
-  check_store_position(StorePosition::log_sequence, sequence, flusher.has_lost_data());
-  record_store_position(StorePosition::log_sequence, sequence);
+  check_store_position(StorePosition::log_sequence, sequence.get_value(), flusher.has_lost_data());
+  record_store_position(StorePosition::log_sequence, sequence.get_value());
   co_return {};
 }
 

@@ -11,7 +11,7 @@ class RepeatedRestartTest : public testing::TestWithParam<int>, protected Cluste
   RepeatedRestartTest() : ClusterFixture(GetParam()) {}
 
   uint64_t count_log_records(size_t node) {
-    return cluster.get_first_core(node).store->get_durable_sequence();
+    return cluster.get_first_core(node).store->get_durable_sequence().get_value();
   }
 
   const size_t node_count = GetParam();

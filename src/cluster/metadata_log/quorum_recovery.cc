@@ -49,8 +49,8 @@ Task<Result<>> pause_member(const NodeInfo& node, bool is_lost, NodeId requester
 std::shared_ptr<const Schema> skip_lost_ids(const Schema& old_schema) {
   auto schema = std::make_shared<Schema>(old_schema);
   // The random part separates two recoveries from one state.
-  schema->next_table_id = schema->next_table_id + kMinSkippedTableIdCount +
-                          get_random().draw_below(kMinSkippedTableIdCount);
+  schema->next_table_id +=
+      kMinSkippedTableIdCount + get_random().draw_below(kMinSkippedTableIdCount);
   if (schema->type_history != nullptr && is_feature_enabled(*schema, Feature::recovery_nonces)) {
     auto history = std::make_shared<TypeHistory>(*schema->type_history);
     history->recovery_nonce = get_random()() | 1;

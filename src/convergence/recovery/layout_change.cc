@@ -53,7 +53,7 @@ Task<Result<>> save_layout_change(std::string change_path, const LayoutChange& c
 
 Task<Result<>> record_layout_change(std::string state_path, LayoutChange change) {
   CO_ASSIGN_OR_RETURN(const bool has_file, co_await check_path_exists(state_path));
-  if (!has_file && std::ranges::max(change.log_positions) == 0) co_return {};
+  if (!has_file && std::ranges::max(change.log_positions) == storage::LogSequence()) co_return {};
   CO_ASSIGN_OR_RETURN(RecoveryState state, co_await load_state_or_total_loss(state_path));
   if (!state.is_layout_changing()) {
     if (!has_reached_positions(change.log_positions, state.boots.back().log_positions)) {

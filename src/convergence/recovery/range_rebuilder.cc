@@ -29,7 +29,8 @@ struct StorageLosses {
 StorageLosses list_storage_losses(const RecoveryCore& core) {
   StorageLosses losses{core.store->has_lost_data(), core.store->list_lost_spans()};
   for (const cluster::NodeInfo& node : core.cluster->get_metadata()->get_nodes()) {
-    if (core.coordinator->get_catch_up().get_delivery_state(node.id, /*last_sequence=*/0) !=
+    if (core.coordinator->get_catch_up().get_delivery_state(
+            node.id, /*last_sequence=*/storage::LogSequence()) !=
         replication::DeliveryState::complete) {
       losses.incomplete_peers.insert(node.id);
     }
@@ -414,7 +415,7 @@ Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
     std::erase(context_.state.losses, job.loss);
     job.loss.is_damaged = false;
     job.loss.predates_purge_round = false;
-    job.loss.first_unrepaired_sequence = 0;
+    job.loss.first_unrepaired_sequence = storage::LogSequence();
     context_.add_loss(job.loss);
   }
   if (!accepts_data_loss) std::erase_if(jobs, [](const Job& job) { return !job.has_all_sources; });

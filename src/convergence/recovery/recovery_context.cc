@@ -31,7 +31,7 @@ void update_unchecked_sequences(RecoveryState& state, const LogPositions& positi
   // A shortened log, or that of a new core count, reuses sequences.
   if (state.boots.empty() || !has_reached_positions(positions, state.boots.back().log_positions)) {
     state.first_unchecked_sequences.clear();
-    for (Loss& loss : state.losses) loss.first_unrepaired_sequence = 0;
+    for (Loss& loss : state.losses) loss.first_unrepaired_sequence = storage::LogSequence();
   }
   if (std::exchange(state.is_last_boot_checked, false)) {
     state.first_unchecked_sequences = positions;

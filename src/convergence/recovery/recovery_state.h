@@ -65,7 +65,7 @@ struct Loss {
   // True if a purge round has repaired the other replicas from a later state of this disk.
   bool predates_purge_round = false;
   // That state had the core's log records before this one.
-  storage::LogSequence first_unrepaired_sequence = 0;
+  storage::LogSequence first_unrepaired_sequence;
   WIDECORE_FIELDS(core, table_id, span, is_damaged, is_redundant, predates_purge_round,
                   first_unrepaired_sequence)
 

@@ -248,7 +248,8 @@ Task<> Witness::rewind_cursors(NodeId peer) {
         co_await core.coordinator->wait_for_accepted_writes();
         const storage::LogSequence last_sequence = core.store->get_durable_sequence();
         core.coordinator->get_catch_up().rewind_cursor(
-            peer, positions.empty() ? 0 : positions[get_core_id()] + 1, last_sequence);
+            peer, positions.empty() ? storage::LogSequence() : positions[get_core_id()] + 1,
+            last_sequence);
         co_return last_sequence;
       });
 }

@@ -56,7 +56,7 @@ CatchUpService::CatchUpService(const CatchUpDependencies& context)
       "widecore_catch_up_pending_records",
       "Commit log records from the oldest one that some replica may lack.", [this] {
         return static_cast<double>(context_.store.get_durable_sequence() + 1 -
-                                   std::max<LogSequence>(capture_state().get_min_cursor(), 1));
+                                   std::max(capture_state().get_min_cursor(), LogSequence(1)));
       });
   register_metric_function("widecore_catch_up_retained_log_bytes",
                            "Commit log bytes that hold pending records.", [this] {
@@ -123,7 +123,8 @@ void CatchUpService::confirm_snapshot(NodeId peer, const CursorSnapshot& snapsho
   confirm_cursor(peer, cursor->second);
   outages_.erase(peer);
   // An observation says nothing about what an earlier process of the peer has acknowledged.
-  if (is_restart_replay_complete(peer)) settled_ranges_[peer].add_range({0, snapshot.expired_end});
+  if (is_restart_replay_complete(peer))
+    settled_ranges_[peer].add_range({LogSequence(), snapshot.expired_end});
 }
 
 void CatchUpService::confirm_cursor(NodeId peer, LogSequence cursor) {
@@ -170,7 +171,8 @@ void CatchUpService::rewind_cursor(NodeId peer, LogSequence first, LogSequence l
 }
 
 LogSequence CatchUpService::get_min_confirmed_cursor(NodeId excluded_peer) {
-  if (deliveries_.get_repair_marks().size() > size_t{needs_repair(excluded_peer)}) return 0;
+  if (deliveries_.get_repair_marks().size() > size_t{needs_repair(excluded_peer)})
+    return LogSequence();
   LogSequence cursor = storage::kRetainNothing;
   for (const NodeId peer : deliveries_.get_pending_writes().list_peers()) {
     if (peer != excluded_peer) cursor = std::min(cursor, get_confirmed_cursor(peer));
@@ -230,7 +232,8 @@ Task<> CatchUpService::run_service() {
   }
   deliveries_.set_unrecovered_sequence(storage::kRetainNothing);
   is_backlog_recovered_ = true;
-  for (const NodeId peer : early_restarted_peers_) rewind_cursor(peer, 0, start_sequence_ - 1);
+  for (const NodeId peer : early_restarted_peers_)
+    rewind_cursor(peer, LogSequence(), start_sequence_ - 1);
   if (!has_loaded_stored_writes_.is_set()) spawn(load_stored_writes());
   spawn(run_checkpoint_loop());
   while (true) {
@@ -385,7 +388,7 @@ void CatchUpService::start_peer_tasks() {
   const auto get_lag = [&](NodeId peer) {
     return deliveries_.get_default_cursor() - get_cursor(peer);
   };
-  LogSequence max_lag = 0;
+  uint64_t max_lag = 0;
   for (const NodeId peer : pending.list_peers()) {
     if (context_.cluster.is_node_up(peer)) max_lag = std::max(max_lag, get_lag(peer));
   }

@@ -13,7 +13,7 @@ struct CursorSnapshot {
   // Only peers that were ever sent a write are listed.
   std::map<NodeId, LogSequence> cursors;
   // No coordinator counts an acknowledgement of a record below it any more.
-  LogSequence expired_end = 0;
+  LogSequence expired_end;
   // The number of record_sent_copy() calls so far.
   uint64_t sent_copy_count = 0;
 };
@@ -142,7 +142,7 @@ class CatchUpService {
   // The default cursor of the last checkpoint, at which a new peer starts.
   LogSequence checkpoint_cursor_ = start_sequence_;
   // The end of the log at the previous tick. A peer whose cursor is below it is behind.
-  LogSequence previous_tick_sequence_ = 0;
+  LogSequence previous_tick_sequence_;
   // The ends of the log at the last ticks, oldest first.
   std::deque<LogSequence> recent_log_ends_;
   SettledRangesByPeer settled_ranges_;
@@ -152,7 +152,7 @@ class CatchUpService {
   bool is_backlog_recovered_ = false;
   // The peers that restarted before that.
   std::set<NodeId> early_restarted_peers_;
-  LogSequence first_intact_sequence_ = 1;  // See CursorState.
+  LogSequence first_intact_sequence_{1};  // See CursorState.
   Event has_loaded_stored_writes_;
   Semaphore checkpoint_mutex_{1};
   std::optional<CursorState> saved_state_;

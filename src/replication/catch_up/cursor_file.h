@@ -17,14 +17,14 @@ inline constexpr NodeId kAllPeers = std::numeric_limits<NodeId>::max();
 // The durable part of one core's pending set. Outdated cursors only cause duplicate deliveries.
 struct CursorState {
   // The records from this sequence on are examined again after a restart.
-  LogSequence default_cursor = 1;
+  LogSequence default_cursor{1};
   // The peers that may also lack earlier records.
   std::map<NodeId, LogSequence> lagging_cursors;
   // By RepairCause.
   std::vector<NodeId> peers_with_dropped_writes;
   std::vector<NodeId> peers_with_copied_ranges;
   // The store may have lost or discarded the data of earlier records, although the log has them.
-  LogSequence first_intact_sequence = 1;
+  LogSequence first_intact_sequence{1};
   // The functions below set this. It is false in the file of a version that did not mark every peer
   // that may lack data.
   bool has_complete_marks = false;

@@ -16,11 +16,11 @@ constexpr size_t kBatchBytes = 32_KiB;
 // A batch takes a sync and several background slices, which is 5 to 15 ms on a busy receiver.
 constexpr size_t kMaxInFlightBatchCount = 4;
 // Progress is reported at least this often, also if few records are for the peer.
-constexpr LogSequence kMaxBatchSpan = 4096;
+constexpr uint64_t kMaxBatchSpan = 4096;
 // A cursor is reopened for a longer jump, which skips whole segments.
-constexpr LogSequence kMaxCursorSkip = 65536;
+constexpr uint64_t kMaxCursorSkip = 65536;
 // The receiver of a backlog with more log records limits its rate.
-constexpr LogSequence kLargeBacklogSpan = 2048;
+constexpr uint64_t kLargeBacklogSpan = 2048;
 
 // Iterates log records in a range that only moves forward cheaply.
 class RecordReader {
@@ -59,7 +59,7 @@ class RecordReader {
   std::unique_ptr<storage::LogCursor> cursor_;
   std::optional<storage::LogRecordCursor> records_;
   std::optional<storage::LogRecord> lookahead_;
-  LogSequence next_sequence_ = 0;
+  LogSequence next_sequence_;
 };
 
 // See ReplayRequest.
@@ -88,7 +88,7 @@ struct Batch {
   bool has_large_backlog = false;
   // Whether a copy of its partition can take the place of a refused read repair or repair.
   bool can_copy_partitions = false;
-  LogSequence end_sequence = 0;
+  LogSequence end_sequence;
   std::map<CoreId, CoreBatch> parts;
   EncodedWrites moved_writes;
   Result<> outcome;

@@ -11,8 +11,8 @@ namespace widecore::replication {
 
 // The log sequences from `first` to before `end`.
 struct SequenceRange {
-  LogSequence first = 0;
-  LogSequence end = 0;
+  LogSequence first;
+  LogSequence end;
   WIDECORE_FIELDS(first, end)
 
   bool operator==(const SequenceRange&) const = default;

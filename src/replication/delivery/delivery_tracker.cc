@@ -34,7 +34,8 @@ DeliveryTracker::DeliveryTracker(rpc::RpcService& rpc, const storage::Store& sto
       }),
       own_stream_id_(draw_stream_id()),
       last_submitted_sequence_(store.get_durable_sequence()),
-      last_writes_(kLastWriteSlotCount, static_cast<uint32_t>(last_submitted_sequence_)),
+      last_writes_(kLastWriteSlotCount,
+                   static_cast<uint32_t>(last_submitted_sequence_.get_value())),
       report_timer_([this] { send_reports(); }) {
   rpc.register_raw_handler(kWatermarkVerb, [this](const rpc::Responder& /*responder*/,
                                                   Bytes payload) { handle_report(payload); });
@@ -129,7 +130,7 @@ void DeliveryTracker::mark_lost_records(NodeId peer, LogSequence end) {
 LogSequence DeliveryTracker::refresh_known_cursor(NodeId peer) {
   if (peer >= known_cursors_.size()) known_cursors_.resize(peer + 1);
   const bool is_cursor_valid = peer_verification_.require_verification(peer) && !needs_repair(peer);
-  return known_cursors_[peer] = is_cursor_valid ? get_cursor(peer) : 0;
+  return known_cursors_[peer] = is_cursor_valid ? get_cursor(peer) : LogSequence();
 }
 
 void DeliveryTracker::renew_streams() {
@@ -145,11 +146,11 @@ void DeliveryTracker::renew_streams() {
 }
 
 LogSequence DeliveryTracker::get_watermark(StreamId stream_id, NodeId peer) {
-  if (!peer_verification_.require_verification(peer)) return 0;
+  if (!peer_verification_.require_verification(peer)) return LogSequence();
   if (is_replay_stream(stream_id)) {
-    return has_dropped_writes(peer) || has_refused_copies(peer) ? 0 : get_cursor(peer);
+    return has_dropped_writes(peer) || has_refused_copies(peer) ? LogSequence() : get_cursor(peer);
   }
-  if (interrupted_peers_.contains(peer)) return 0;
+  if (interrupted_peers_.contains(peer)) return LogSequence();
   // A peer that loses a write copies it from this core, so the write must be synced here.
   return std::min(pending_writes_.get_own_cursor(peer), store_.get_durable_sequence() + 1);
 }
@@ -175,7 +176,8 @@ void DeliveryTracker::send_report(Replica& receiver) {
     for (const PromisedWatermark& promise : promises) {
       append_report_entry(output, kBootEntry, promise.peer,
                           get_boot_tag(peer_verification_.get_boot_id(promise.peer)));
-      append_report_entry(output, promise.stream_id, promise.peer, promise.reported_watermark);
+      append_report_entry(output, promise.stream_id, promise.peer,
+                          promise.reported_watermark.get_value());
     }
   });
   std::erase_if(promises, [](const PromisedWatermark& promise) {
@@ -196,7 +198,7 @@ void DeliveryTracker::handle_report(Bytes payload) {
       const uint64_t boot_id = peer_verification_.get_boot_id(peer);
       is_other_boot = boot_id != PeerVerification::kUnknownBoot && get_boot_tag(boot_id) != value;
     } else if (!std::exchange(is_other_boot, false)) {
-      pending_writes_.apply_watermark(stream_id, peer, value);
+      pending_writes_.apply_watermark(stream_id, peer, LogSequence(value));
     }
   }
   schedule_reports();

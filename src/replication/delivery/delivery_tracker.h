@@ -60,13 +60,13 @@ class DeliveryTracker {
   // Call for every record that is appended to the log.
   void record_write(const PartitionKey& key, LogSequence sequence) {
     last_submitted_sequence_ = sequence;
-    last_writes_[get_slot_index(key)] = static_cast<uint32_t>(sequence);
+    last_writes_[get_slot_index(key)] = static_cast<uint32_t>(sequence.get_value());
   }
   LogSequence get_last_submitted_sequence() const { return last_submitted_sequence_; }
   // Returns a sequence that is at least that of the partition's last record, synced or not.
   LogSequence get_last_write(const PartitionKey& key) const {
-    return last_submitted_sequence_ -
-           (static_cast<uint32_t>(last_submitted_sequence_) - last_writes_[get_slot_index(key)]);
+    return last_submitted_sequence_ - (static_cast<uint32_t>(last_submitted_sequence_.get_value()) -
+                                       last_writes_[get_slot_index(key)]);
   }
   void prefetch_last_write(const PartitionKey& key) const {
     __builtin_prefetch(&last_writes_[get_slot_index(key)]);
@@ -87,7 +87,7 @@ class DeliveryTracker {
   void mark_lost_records(NodeId peer, LogSequence end);
   // The greatest such `end` since the last repair with `peer`, or 0.
   LogSequence get_lost_records_end(NodeId peer) const {
-    return has_dropped_writes(peer) ? lost_record_ends_.at(peer) : 0;
+    return has_dropped_writes(peer) ? lost_record_ends_.at(peer) : LogSequence();
   }
   // Call periodically. No watermark may pass a dropped write, or the other holders would forget it
   // too, so after a drop the peer's watermarks resume only in new streams.
@@ -153,7 +153,7 @@ class DeliveryTracker {
   StoredWrites stored_writes_;
   PeerVerification peer_verification_;
   StreamId own_stream_id_;
-  LogSequence unrecovered_sequence_ = 0;
+  LogSequence unrecovered_sequence_;
   LogSequence last_submitted_sequence_;
   // The low 32 bits of a sequence, by partition hash. A value that wraps around only appears newer.
   std::vector<uint32_t> last_writes_;

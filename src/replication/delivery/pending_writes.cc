@@ -9,12 +9,12 @@ namespace {
 // have a bitmap of 1 KiB up to the second count.
 constexpr size_t kMaxUnmergedIntervalCount = 1024;
 constexpr size_t kMaxBitmapCount = 256;
-constexpr LogSequence kMinLargeRecordCount = 1000;
+constexpr uint64_t kMinLargeRecordCount = 1000;
 // A stalled stream holds a healthy peer's cursor back, so that reads of all partitions written
 // since compare digests. That costs more than sending a few records twice.
 constexpr uint32_t kShortStallTickCount = 2;
 // Reading this many unneeded records costs about as much as another seek in the log.
-constexpr LogSequence kMaxReplayedGap = 256;
+constexpr uint64_t kMaxReplayedGap = 256;
 
 }  // namespace
 
@@ -30,11 +30,12 @@ LogSequence Backlog::find_run_end() const {
 bool Backlog::contains_record(LogSequence sequence) const {
   const auto interval = std::ranges::lower_bound(intervals_, sequence, {}, &Interval::last);
   return interval != intervals_.end() && interval->first <= sequence &&
-         (interval->members == nullptr || interval->members->test(sequence % kMergedSpan));
+         (interval->members == nullptr ||
+          interval->members->test(sequence.get_value() % kMergedSpan));
 }
 
 bool Backlog::is_large() const {
-  LogSequence record_count = 0;
+  uint64_t record_count = 0;
   for (const Interval& interval : intervals_) {
     record_count += interval.last - interval.first + 1;
     if (record_count >= kMinLargeRecordCount) return true;
@@ -50,10 +51,10 @@ void Backlog::append_record(LogSequence sequence, LogSequence stream_sequence) {
   Interval& last = intervals_.back();
   if (last.first == last.last && bitmap_count_ < kMaxBitmapCount) {
     last.members = std::make_unique<std::bitset<kMergedSpan>>();
-    last.members->set(last.first % kMergedSpan);
+    last.members->set(last.first.get_value() % kMergedSpan);
     ++bitmap_count_;
   }
-  if (last.members != nullptr) last.members->set(sequence % kMergedSpan);
+  if (last.members != nullptr) last.members->set(sequence.get_value() % kMergedSpan);
   last.last = sequence;
   last.stream_sequence = std::max(last.stream_sequence, stream_sequence);
 }
@@ -75,14 +76,14 @@ void Backlog::remove_first_interval() {
 }
 
 LogSequence Backlog::remove_below(LogSequence sequence) {
-  if (get_first_sequence() >= sequence) return 0;
+  if (get_first_sequence() >= sequence) return LogSequence();
   while (!is_empty() && intervals_.front().last < sequence) remove_first_interval();
   if (!is_empty()) intervals_.front().first = std::max(intervals_.front().first, sequence);
   return sequence;
 }
 
 LogSequence Backlog::remove_below_stream_sequence(LogSequence stream_sequence) {
-  LogSequence end = 0;
+  LogSequence end;
   while (!is_empty() && intervals_.front().stream_sequence < stream_sequence) {
     end = intervals_.front().last + 1;
     remove_first_interval();
@@ -125,7 +126,7 @@ void PendingWrites::rewind_records(NodeId peer_id, ReplayCause cause, LogSequenc
   Peer& peer = get_peer(peer_id);
   ++peer.rewind_count;
   // They would also cover the writes that arrive later.
-  for (const std::unique_ptr<Stream>& stream : peer.streams) stream->watermark = 0;
+  for (const std::unique_ptr<Stream>& stream : peer.streams) stream->watermark = LogSequence();
   if (first > last) return;
   (cause == ReplayCause::peer_restart ? peer.restart_backlog : peer.unknown_backlog)
       .add_range(first, last);
@@ -148,7 +149,7 @@ bool PendingWrites::has_large_backlog(NodeId peer_id) const {
 }
 
 void PendingWrites::record_delivery(Peer& peer, LogSequence first, LogSequence end) const {
-  if (end == 0) return;
+  if (end == LogSequence()) return;
   peer.absent_tick_count = 0;
   peer.max_delivery_end = std::max(peer.max_delivery_end, end);
   if (first < expired_end_) peer.late_delivery_end = std::max(peer.late_delivery_end, end);
@@ -189,7 +190,7 @@ bool PendingWrites::expedite_blocking_streams(NodeId peer_id) {
       stream->stalled_tick_count = std::max(stream->stalled_tick_count, kStallTickCount);
       has_takeover = true;
     }
-    stream->blocking_sequence = is_blocking ? first : 0;
+    stream->blocking_sequence = is_blocking ? first : LogSequence();
   }
   return has_takeover;
 }

@@ -15,13 +15,13 @@ namespace widecore::replication {
 class Backlog {
  public:
   // Records are merged into intervals of up to this many sequences.
-  static constexpr LogSequence kMergedSpan = 8192;
+  static constexpr uint64_t kMergedSpan = 8192;
 
   struct Interval {
-    LogSequence first = 0;
-    LogSequence last = 0;
+    LogSequence first;
+    LogSequence last;
     // The greatest sequence of these records in their sender's log.
-    LogSequence stream_sequence = 0;
+    LogSequence stream_sequence;
     // The records of the interval, by sequence modulo kMergedSpan. Null stands for all.
     std::unique_ptr<std::bitset<kMergedSpan>> members;
   };
@@ -37,7 +37,7 @@ class Backlog {
   bool contains_record(LogSequence sequence) const;
   bool is_large() const;
 
-  void append_record(LogSequence sequence, LogSequence stream_sequence = 0);
+  void append_record(LogSequence sequence, LogSequence stream_sequence = {});
   // Adds all records of a range, in any order. Do not combine it with append_record().
   void add_range(LogSequence first, LogSequence last);
   // These return the sequence after the last removed record, or 0 if they removed none.
@@ -62,8 +62,8 @@ enum class ReplayCause : uint8_t {
 // A part of the log, of which PendingWrites::should_replay() selects the records to send.
 struct ReplayRange {
   ReplayCause cause = ReplayCause::missed_write;
-  LogSequence first = 0;
-  LogSequence last = 0;
+  LogSequence first;
+  LogSequence last;
   uint64_t rewind_count = 0;
   // For ReplayCause::stalled_stream.
   std::vector<StreamId> stream_ids;
@@ -135,7 +135,7 @@ class PendingWrites {
   static constexpr uint32_t kStallTickCount = 12;
   // Reads of all partitions that were written since a cursor compare digests. With this many
   // records that costs more than sending some twice.
-  static constexpr LogSequence kMinBlockedRecordCount = 128;
+  static constexpr uint64_t kMinBlockedRecordCount = 128;
 
  private:
   enum class WriteState : uint8_t { in_flight, acknowledged, missed };
@@ -147,10 +147,10 @@ class PendingWrites {
 
   struct Stream {
     StreamId id = kNoStream;
-    LogSequence watermark = 0;
+    LogSequence watermark;
     uint32_t stalled_tick_count = 0;
     // The first pending record, if the stream was blocking when that was last examined.
-    LogSequence blocking_sequence = 0;
+    LogSequence blocking_sequence;
     Backlog backlog;
   };
 
@@ -165,8 +165,8 @@ class PendingWrites {
     uint64_t absent_tick_count = 0;
     // For how long it has been up without missing an own write.
     uint64_t healthy_tick_count = 0;
-    LogSequence late_delivery_end = 0;
-    LogSequence max_delivery_end = 0;  // The sequence after the latest record that it has.
+    LogSequence late_delivery_end;
+    LogSequence max_delivery_end;  // The sequence after the latest record that it has.
     std::vector<std::unique_ptr<Stream>> streams;
   };
 
@@ -178,7 +178,7 @@ class PendingWrites {
   void record_delivery(Peer& peer, LogSequence first, LogSequence end) const;
 
   std::vector<std::unique_ptr<Peer>> peers_;  // By node id.
-  LogSequence expired_end_ = 0;
+  LogSequence expired_end_;
 };
 
 }  // namespace widecore::replication

@@ -18,7 +18,7 @@ OriginId compute_content_id(const ReplicatedWrite& write) {
     }
     return hash;
   };
-  return {hash_contents(1), hash_contents(2)};
+  return {hash_contents(1), LogSequence(hash_contents(2))};
 }
 
 }  // namespace
@@ -26,7 +26,7 @@ OriginId compute_content_id(const ReplicatedWrite& write) {
 // Fibonacci hashing spreads the consecutive words of a stream evenly.
 size_t StoredWrites::get_bucket_index(const OriginId& id) {
   constexpr uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
-  return ((id.stream_id + id.sequence / kWordBitCount) * kGoldenRatio) >>
+  return ((id.stream_id + id.sequence.get_value() / kWordBitCount) * kGoldenRatio) >>
          (64 - kBucketIndexBitCount);
 }
 
@@ -43,7 +43,7 @@ void StoredWrites::add_write(const ReplicatedWrite& write, OriginId origin_id) {
     return;
   }
   std::shift_right(bucket.begin(), bucket.end(), 1);
-  bucket.front() = {origin_id.stream_id, origin_id.sequence / kWordBitCount,
+  bucket.front() = {origin_id.stream_id, origin_id.sequence.get_value() / kWordBitCount,
                     get_member_mask(origin_id)};
 }
 

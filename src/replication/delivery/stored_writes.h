@@ -26,7 +26,7 @@ class StoredWrites {
     uint64_t members = 0;
 
     bool covers_id(const OriginId& id) const {
-      return stream_id == id.stream_id && word_index == id.sequence / kWordBitCount;
+      return stream_id == id.stream_id && word_index == id.sequence.get_value() / kWordBitCount;
     }
   };
   // Newest first.
@@ -38,7 +38,7 @@ class StoredWrites {
 
   static size_t get_bucket_index(const OriginId& id);
   static uint64_t get_member_mask(const OriginId& id) {
-    return uint64_t{1} << (id.sequence % kWordBitCount);
+    return uint64_t{1} << (id.sequence.get_value() % kWordBitCount);
   }
 
   std::vector<Bucket> buckets_{size_t{1} << kBucketIndexBitCount};

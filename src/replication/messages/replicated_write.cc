@@ -35,12 +35,12 @@ void append_replicated_write(ByteBuffer& output, const ReplicatedWrite& write) {
   append_mutation(output, write.mutation);
   append_write_metadata(output, write.metadata);
   append_little_endian(output, write.stream_id);
-  append_varint(output, write.stream_sequence);
+  append_varint(output, write.stream_sequence.get_value());
 }
 
 ReplicatedWrite read_replicated_write(ByteReader& reader) {
   ReplicatedWrite write{read_mutation(reader), read_write_metadata(reader),
-                        reader.read_little_endian<StreamId>(), reader.read_varint()};
+                        reader.read_little_endian<StreamId>(), LogSequence(reader.read_varint())};
   if (!is_replay_stream(write.stream_id))
     write.origin_id = {write.stream_id, write.stream_sequence};
   return write;
@@ -48,12 +48,13 @@ ReplicatedWrite read_replicated_write(ByteReader& reader) {
 
 void append_origin_id(ByteBuffer& output, const OriginId& origin_id) {
   append_little_endian(output, origin_id.stream_id);
-  append_varint(output, origin_id.sequence);
+  append_varint(output, origin_id.sequence.get_value());
 }
 
 OriginId read_origin_id(ByteReader& reader) {
   if (reader.is_at_end()) return {};
-  const OriginId origin_id{reader.read_little_endian<StreamId>(), reader.read_varint()};
+  const OriginId origin_id{reader.read_little_endian<StreamId>(),
+                           LogSequence(reader.read_varint())};
   return reader.has_failed() ? OriginId() : origin_id;
 }
 

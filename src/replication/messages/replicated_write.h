@@ -22,7 +22,7 @@ inline constexpr StreamId kNoStream = 0;
 // coordinator did not log it, or because an earlier release has stored it.
 struct OriginId {
   StreamId stream_id = kNoStream;
-  LogSequence sequence = 0;
+  LogSequence sequence;
 };
 
 // The id of a core's own stream is even, and that of its replay stream is odd.
@@ -42,7 +42,7 @@ struct ReplicatedWrite {
   Mutation mutation;
   WriteMetadata metadata;
   StreamId stream_id = kNoStream;
-  LogSequence stream_sequence = 0;
+  LogSequence stream_sequence;
   // The stream's watermarks do not cover this many of the last peers. It is not encoded.
   size_t added_peer_count = 0;
   // It follows from an own stream. A replay encodes it apart from the write.

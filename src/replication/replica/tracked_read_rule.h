@@ -13,7 +13,7 @@ class TrackedReadRule {
  public:
   // The state of a partition on the data replica, from before its read and before the checks.
   struct View {
-    LogSequence last_write = 0;
+    LogSequence last_write;
   };
 
   TrackedReadRule(const LocalReplica& local_replica, DeliveryTracker& deliveries)

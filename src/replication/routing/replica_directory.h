@@ -18,8 +18,8 @@ namespace widecore::replication {
 struct PromisedWatermark {
   StreamId stream_id = kNoStream;
   NodeId peer = 0;
-  LogSequence sequence = 0;  // Of the last write that the replica was sent.
-  LogSequence reported_watermark = 0;
+  LogSequence sequence;  // Of the last write that the replica was sent.
+  LogSequence reported_watermark;
 };
 
 // What this core knows about one core that holds replicas. It lives as long as this core.

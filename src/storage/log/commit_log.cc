@@ -76,7 +76,7 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
   CO_RETURN_IF_ERROR(co_await sync_directory(options_.directory));
   CO_ASSIGN_OR_RETURN(std::vector<LogSegment> segments,
                       co_await list_log_segments(options_.directory));
-  if (segments.empty() && flushed_sequence != 0) {
+  if (segments.empty() && flushed_sequence != LogSequence()) {
     CO_RETURN_IF_ERROR(co_await report_loss("it has no segment"));
   }
   CO_RETURN_IF_ERROR(co_await check_segment_files(segments, report_loss));
@@ -84,14 +84,14 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
   File* last_batch_file = nullptr;
   uint64_t last_batch_start = 0;
   uint64_t last_batch_end = 0;
-  LogSequence end_sequence = 0;
+  LogSequence end_sequence;
   // The batch after the last valid one may have started any of these.
   std::vector<LogSegment*> reusable_segments;
   for (size_t index = 0; index < segments.size(); ++index) {
     LogSegment& segment = segments[index];
     const bool is_flushed =
         index + 1 < segments.size() && segments[index + 1].first_sequence <= flushed_sequence + 1;
-    if (is_flushed || segment.first_sequence == 0) {
+    if (is_flushed || segment.first_sequence == LogSequence()) {
       reusable_segments.push_back(&segment);
       continue;
     }
@@ -123,7 +123,7 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
   for (LogSegment* segment : reusable_segments) {
     CO_RETURN_IF_ERROR(co_await open_segment(*segment));
     CO_RETURN_IF_ERROR(co_await check_tail(*segment, 0, end_sequence, report_loss));
-    if (segment->first_sequence != 0 &&
+    if (segment->first_sequence != LogSequence() &&
         std::cmp_greater(&segments.back() - segment, options_.max_recycled_segment_count)) {
       segment->file = {};
     }
@@ -136,7 +136,7 @@ Task<Result<>> CommitLog::recover_records(LogSequence flushed_sequence,
       const Result<> reformatted = co_await reformat_damaged_sectors(segment);
       if (!reformatted) log_warning("cannot reformat the log: {}", reformatted.error().message);
     }
-    if (segment.first_sequence != 0) {
+    if (segment.first_sequence != LogSequence()) {
       append_segment(segments_, std::move(segment));
     } else if (segment.size_bytes == options_.segment_bytes) {
       spare_segments_.push_back(std::move(segment));
@@ -168,9 +168,10 @@ Task<Result<>> CommitLog::check_free_space(uint64_t size_bytes) const {
 Task<Result<>> CommitLog::release_unused_space(std::span<LogSegment> segments) {
   has_released_space_ = true;
   for (LogSegment& segment : segments) {
-    if (segment.first_sequence != 0 && &segment != &segments.back()) continue;
-    const uint64_t size_bytes =
-        segment.first_sequence == 0 ? kDiskAlignment : align_up(append_offset_, kDiskAlignment);
+    if (segment.first_sequence != LogSequence() && &segment != &segments.back()) continue;
+    const uint64_t size_bytes = segment.first_sequence == LogSequence()
+                                    ? kDiskAlignment
+                                    : align_up(append_offset_, kDiskAlignment);
     if (size_bytes >= segment.size_bytes) continue;
     const Result<> truncated =
         co_await truncate_log_segment(options_.directory, segment, size_bytes);
@@ -275,7 +276,7 @@ Task<const QueuedBatch*> CommitLog::commit_batch() {
   append_offset_ += padded_size;
   segment.payload_bytes += batch.size - kLogBatchHeaderSize;
   durable_sequence_ = batch.get_records().get_end_sequence() - 1;
-  record_store_position(StorePosition::log_sequence, durable_sequence_);
+  record_store_position(StorePosition::log_sequence, durable_sequence_.get_value());
   commit_start_time_.reset();
   co_return &batch;
 }
@@ -473,7 +474,7 @@ size_t CommitLog::count_segments_after(LogSequence sequence) const {
 
 uint64_t CommitLog::get_bytes_from(LogSequence sequence) const {
   uint64_t bytes = 0;
-  const size_t segment_count = count_segments_after(std::max<LogSequence>(sequence, 1) - 1);
+  const size_t segment_count = count_segments_after(std::max(sequence, LogSequence(1)) - 1);
   for (size_t index = segments_.size() - segment_count; index < segments_.size(); ++index) {
     bytes += segments_[index].size_bytes;
   }
@@ -481,7 +482,7 @@ uint64_t CommitLog::get_bytes_from(LogSequence sequence) const {
 }
 
 uint64_t CommitLog::get_disk_bytes() const {
-  uint64_t bytes = get_bytes_from(0) + spare_segments_.size() * options_.segment_bytes;
+  uint64_t bytes = get_bytes_from(LogSequence()) + spare_segments_.size() * options_.segment_bytes;
   for (const LogSegment& segment : obsolete_segments_) bytes += segment.size_bytes;
   return bytes;
 }
@@ -568,8 +569,8 @@ Task<> CommitLog::remove_obsolete_segments() {
 
 // At a low write rate most of a segment is sync padding.
 Task<> CommitLog::repack_retained_segments() {
-  LogSequence next_sequence = 0;  // The segments that start below it need no repacking.
-  LogSequence backlog_end = 0;    // The records below it were flushed at least kRepackDelay ago.
+  LogSequence next_sequence;  // The segments that start below it need no repacking.
+  LogSequence backlog_end;    // The records below it were flushed at least kRepackDelay ago.
   const auto has_segment_below = [this](LogSequence sequence) {
     return segments_.size() > 1 && segments_[1].first_sequence <= sequence;
   };

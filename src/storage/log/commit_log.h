@@ -21,7 +21,7 @@ struct CommitLogOptions {
   // Released segments are deleted, instead of recycled, while the log has more than this.
   size_t max_recycled_segment_count = 0;
   // The first value of set_retention().
-  LogSequence first_retained_sequence = 0;
+  LogSequence first_retained_sequence;
   // The log is only recovered, and may be destroyed afterwards. The sizes above are then unused.
   bool is_retired = false;
 };
@@ -30,8 +30,8 @@ struct CommitLogOptions {
 struct SegmentLocation {
   uint64_t id = 0;
   std::string path;  // Empty if the log has no segment.
-  LogSequence first_sequence = 0;
-  LogSequence end_sequence = 0;
+  LogSequence first_sequence;
+  LogSequence end_sequence;
   uint64_t end_offset = 0;
   // Of a batch that does not follow the located record.
   uint64_t start_offset = 0;
@@ -46,7 +46,7 @@ struct QueuedBatch {
 
   AlignedBuffer buffer;
   size_t size = 0;  // Includes the header.
-  LogSequence first_sequence = 0;
+  LogSequence first_sequence;
   std::vector<Completion> completions;  // One for each record.
 
   LogBatch get_records() const {
@@ -125,7 +125,7 @@ class CommitLog {
  private:
   // The position of a batch that this process has written.
   struct SeekPoint {
-    LogSequence sequence = 0;
+    LogSequence sequence;
     uint64_t segment_id = 0;
     uint64_t offset = 0;
   };
@@ -162,10 +162,10 @@ class CommitLog {
 
   const CommitLogOptions options_;
   const size_t batch_capacity_;
-  LogSequence next_sequence_ = 1;
-  LogSequence recovered_end_sequence_ = 1;
-  LogSequence durable_sequence_ = 0;
-  LogSequence flushed_sequence_ = 0;
+  LogSequence next_sequence_{1};
+  LogSequence recovered_end_sequence_{1};
+  LogSequence durable_sequence_;
+  LogSequence flushed_sequence_;
   LogSequence first_retained_sequence_ = options_.first_retained_sequence;
 
   std::deque<QueuedBatch> queue_;

@@ -15,7 +15,7 @@ inline constexpr size_t kLogBatchHeaderSize = 32;
 
 // The records of one log write.
 struct LogBatch {
-  LogSequence first_sequence = 0;
+  LogSequence first_sequence;
   uint32_t record_count = 0;
   Bytes payload;
 
@@ -51,7 +51,7 @@ struct LogSegment {
   // Closed if the segment will take no further batch.
   File file;
   // Of the first valid batch, or 0 if there is none.
-  LogSequence first_sequence = 0;
+  LogSequence first_sequence;
   // The size of its records, as far as this process wrote them.
   uint64_t payload_bytes = 0;
   // It takes no further batch, and is deleted instead of recycled.
@@ -121,7 +121,7 @@ class LogSegmentReader {
   ByteBuffer batch_contents_;
   uint64_t batch_start_offset_ = 0;
   uint64_t batch_end_offset_ = 0;
-  LogSequence min_sequence_ = 0;
+  LogSequence min_sequence_;
 };
 
 }  // namespace widecore::storage

@@ -16,7 +16,7 @@ class MemtableSet {
   struct Generation {
     Memtable memtable;
     // It holds the records above its predecessor's last_sequence, up to this one.
-    LogSequence last_sequence = 0;
+    LogSequence last_sequence;
     size_t pin_count = 0;
   };
 

@@ -716,7 +716,7 @@ class OldDiskBacklogTest : public RecoveryTest,
   }
   bool has_lost_records(NodeId peer) {
     return run_on_node(1, 0, [&](CoreServices& node) {
-      return node.coordinator->get_catch_up().get_lost_records_end(peer) != 0;
+      return node.coordinator->get_catch_up().get_lost_records_end(peer) != storage::LogSequence();
     });
   }
   // Leaves less free space than the backlog takes, until it is dropped.

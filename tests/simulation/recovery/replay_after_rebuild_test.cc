@@ -15,7 +15,7 @@ class ReplayAfterRebuildTest : public RepairFixture {
                                      {.stamp = {.is_replayed = true}},
                                      /*stream_id=*/101});
     ByteBuffer origin_ids;
-    append_origin_id(origin_ids, {100, 1});
+    append_origin_id(origin_ids, {100, storage::LogSequence(1)});
     const rpc::Endpoint receiver =
         run_on_node(1, 0, [](CoreServices& node) { return node.rpc->get_local_endpoint(); });
     return run_on_node(0, 0, [&](CoreServices& node) {

@@ -15,7 +15,7 @@ using RowTimestamps = std::map<std::string, Timestamp>;
 
 Task<> visit_log_records(storage::Store& store,
                          std::function<void(const storage::LogRecord&)> visit_record) {
-  const auto cursor = store.open_log_cursor(1);
+  const auto cursor = store.open_log_cursor(storage::LogSequence(1));
   while (const auto batch = (co_await cursor->read_next_batch()).value()) {
     storage::LogRecordCursor records(*batch);
     for (storage::LogRecord record; records.read_next(record);) visit_record(record);
@@ -75,7 +75,8 @@ class RepairIsolationTest : public RepairFixture {
         co_await visit_log_records(*node.store, [&](const storage::LogRecord& record) {
           RowTimestamps& rows = partitions[std::string(record.mutation.key.bytes)];
           apply_record(record, rows);
-          EXPECT_FALSE(has_partial_batch(rows)) << "node " << index << " at " << record.sequence;
+          EXPECT_FALSE(has_partial_batch(rows))
+              << "node " << index << " at " << record.sequence.get_value();
         });
       });
     }
@@ -151,7 +152,7 @@ TEST_F(LargePartitionRepairTest, RepairKeepsABatchAboveTheSegmentSizeWhole) {
   run_on_node(1, 0, [&](CoreServices& node) {
     EXPECT_LT(node.store->get_max_record_size(), 250_KiB);
     // The records may have been flushed. The second is the copy from node 2.
-    EXPECT_LE(node.store->get_durable_sequence(), 2);
+    EXPECT_LE(node.store->get_durable_sequence(), storage::LogSequence(2));
   });
 }
 

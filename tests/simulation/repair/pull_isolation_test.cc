@@ -37,7 +37,7 @@ TEST_F(PullIsolationTest, PullOfALargeVersionKeepsABatchWhole) {
   bool has_first_row = false;
   bool has_last_row = false;
   run_on_node(0, 0, [&](CoreServices& node) -> Task<> {
-    const auto cursor = node.store->open_log_cursor(1);
+    const auto cursor = node.store->open_log_cursor(storage::LogSequence(1));
     while (const auto batch = (co_await cursor->read_next_batch()).value()) {
       storage::LogRecordCursor records(*batch);
       for (storage::LogRecord record; records.read_next(record);) {

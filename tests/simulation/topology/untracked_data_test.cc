@@ -20,11 +20,11 @@ class UntrackedDataTest : public SafetyFixture {
 
 // CursorState as the versions without `has_complete_marks` store it.
 struct EarlierCursorState {
-  LogSequence default_cursor = 1;
+  LogSequence default_cursor{1};
   std::map<NodeId, LogSequence> lagging_cursors;
   std::vector<NodeId> peers_with_dropped_writes;
   std::vector<NodeId> peers_with_copied_ranges;
-  LogSequence first_intact_sequence = 1;
+  LogSequence first_intact_sequence{1};
   WIDECORE_FIELDS(default_cursor, lagging_cursors, peers_with_dropped_writes,
                   peers_with_copied_ranges, first_intact_sequence)
 };

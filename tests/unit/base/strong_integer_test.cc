@@ -47,6 +47,9 @@ TEST(StrongIntegerTest, AddsAndSubtractsCounts) {
   EXPECT_EQ(Offset(5) + 3, Offset(8));
   EXPECT_EQ(Offset(5) - 3, Offset(2));
   EXPECT_EQ(Offset(5) - Offset(3), 2U);
+  Offset offset(5);
+  offset += 3;
+  EXPECT_EQ(offset, Offset(8));
 }
 
 TEST(StrongIntegerTest, HasTheHashAndTextOfItsValue) {

@@ -349,28 +349,28 @@ TEST(PendingWritesTest, ReplayedCopiesAreNoLargeBacklogOfAThirdReplica) {
   constexpr StreamId kOwnStreamId = 10;
   for (const StreamId stream_id : {kOwnStreamId, kOwnStreamId + 1}) {
     PendingWrites pending;
-    for (LogSequence sequence = 1; sequence < 2000; ++sequence) {
+    for (LogSequence sequence{1}; sequence < LogSequence(2000); ++sequence) {
       pending.add_received_write({{}, {.peers = {1}}, stream_id, sequence}, sequence);
     }
     EXPECT_EQ(pending.has_large_backlog(1), stream_id == kOwnStreamId);
-    EXPECT_EQ(pending.get_cursor(1), 1);
+    EXPECT_EQ(pending.get_cursor(1), LogSequence(1));
   }
 }
 
 TEST(BacklogTest, MemoryIsBoundedAndNoRecordIsLost) {
   Backlog backlog;
-  for (LogSequence sequence = 1; sequence < 10'000'000; sequence += 2) {
+  for (LogSequence sequence{1}; sequence < LogSequence(10'000'000); sequence += 2) {
     backlog.append_record(sequence, sequence + 5);
   }
   EXPECT_LT(backlog.get_interval_count(), 2500);
-  for (LogSequence sequence = 1; sequence < 10'000'000; sequence += 202) {
+  for (LogSequence sequence{1}; sequence < LogSequence(10'000'000); sequence += 202) {
     ASSERT_TRUE(backlog.contains_record(sequence));
-    ASSERT_TRUE(sequence > 2'000'000 || !backlog.contains_record(sequence + 1));
+    ASSERT_TRUE(sequence > LogSequence(2'000'000) || !backlog.contains_record(sequence + 1));
   }
-  backlog.remove_below_stream_sequence(5'000'006);
-  EXPECT_THAT(backlog.get_first_sequence(),
-              testing::AllOf(testing::Le(5'000'001), testing::Gt(4'990'000)));
-  EXPECT_EQ(backlog.find_run_end(), 9'999'999);
+  backlog.remove_below_stream_sequence(LogSequence(5'000'006));
+  EXPECT_THAT(backlog.get_first_sequence(), testing::AllOf(testing::Le(LogSequence(5'000'001)),
+                                                           testing::Gt(LogSequence(4'990'000))));
+  EXPECT_EQ(backlog.find_run_end(), LogSequence(9'999'999));
 }
 
 }  // namespace

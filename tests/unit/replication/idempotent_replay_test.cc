@@ -8,7 +8,7 @@ namespace widecore::replication {
 namespace {
 
 constexpr StreamId kOwnStreamId = 100;
-constexpr OriginId kOriginId{kOwnStreamId, 7};
+constexpr OriginId kOriginId{kOwnStreamId, LogSequence(7)};
 
 // Node 0 sends crafted requests to node 1. Node 2 is down, so the writes stay pending on node 1.
 class IdempotentReplayTest : public testing::Test {
@@ -43,7 +43,7 @@ class IdempotentReplayTest : public testing::Test {
     ReplicatedWrite write = make_write(key);
     write.metadata.stamp.is_replayed = true;
     write.stream_id = kOwnStreamId + 1;
-    write.stream_sequence = ++replayed_count;
+    write.stream_sequence = LogSequence(++replayed_count);
     ByteBuffer writes;
     append_replicated_write(writes, write);
     ByteBuffer origin_ids;
@@ -65,7 +65,7 @@ class IdempotentReplayTest : public testing::Test {
   ReplicaCluster cluster{{{1}, {1}, {1}}};
   const std::string row = make_row_write(1, 1, 10, "value");
   NodeId down_node = 0;
-  LogSequence replayed_count = 0;
+  uint64_t replayed_count = 0;
 };
 
 TEST_F(IdempotentReplayTest, DuplicateIsNotLoggedAlsoAfterARestart) {
@@ -74,7 +74,7 @@ TEST_F(IdempotentReplayTest, DuplicateIsNotLoggedAlsoAfterARestart) {
   cluster.simulation.run_for(10s);
   restart_receiver();
   EXPECT_EQ(replay_write("key", kOriginId), 0);
-  EXPECT_EQ(get_store().get_durable_sequence(), 1);
+  EXPECT_EQ(get_store().get_durable_sequence(), LogSequence(1));
   EXPECT_EQ(cluster.read_metric(1, "widecore_catch_up_duplicate_writes_total"), 1);
 }
 
@@ -83,7 +83,7 @@ TEST_F(IdempotentReplayTest, WritesWithoutAnOriginIdAreIdentifiedByTheirContents
   for (int attempt = 0; attempt < 3; ++attempt) {
     EXPECT_EQ(replay_write("unlogged", OriginId()), 0);
     EXPECT_EQ(replay_write("earlier release", std::nullopt), 0);
-    EXPECT_EQ(get_store().get_durable_sequence(), 2);
+    EXPECT_EQ(get_store().get_durable_sequence(), LogSequence(2));
     restart_receiver();
   }
   EXPECT_THAT(cluster.read_from_store(1, "earlier release"), testing::ElementsAre("value"));
@@ -96,10 +96,10 @@ TEST_F(IdempotentReplayTest, DuplicateIsAcknowledgedOnlyAfterTheSyncOfTheFirstCo
     spawn(send_live_write("key", kOriginId));
     co_await sleep_for(50ms);
   });
-  ASSERT_EQ(get_store().get_durable_sequence(), 0);
+  ASSERT_EQ(get_store().get_durable_sequence(), LogSequence());
   EXPECT_EQ(replay_write("key", kOriginId), 0);
   EXPECT_EQ(cluster.read_metric(1, "widecore_catch_up_duplicate_writes_total"), 1);
-  EXPECT_EQ(get_store().get_durable_sequence(), 1);
+  EXPECT_EQ(get_store().get_durable_sequence(), LogSequence(1));
 }
 
 TEST_F(IdempotentReplayTest, RefusedWriteIsNoFirstCopy) {
@@ -114,7 +114,7 @@ TEST_F(IdempotentReplayTest, RefusedWriteIsNoFirstCopy) {
 }
 
 TEST_F(IdempotentReplayTest, DiscardedWriteIsStoredAgainAlsoAfterARestart) {
-  constexpr OriginId kSecondId{kOwnStreamId, 8};
+  constexpr OriginId kSecondId{kOwnStreamId, LogSequence(8)};
   ASSERT_OK(write_live("first", kOriginId));
   ASSERT_OK(write_live("second", kSecondId));
   cluster.simulation.run_task(cluster.get_machine(1), [&]() -> Task<> {
@@ -131,19 +131,20 @@ TEST_F(IdempotentReplayTest, DiscardedWriteIsStoredAgainAlsoAfterARestart) {
 }
 
 TEST(StoredWritesTest, KeepsRecentIdsAndNeverReportsAnIdThatWasNotAdded) {
-  constexpr LogSequence kEndSequence = 3'000'000;
+  constexpr LogSequence kEndSequence{3'000'000};
   constexpr std::array<StreamId, 3> kStreamIds = {0x8123'4567'89ab'cde0, 0xfedc'ba98'7654'3210, 2};
   StoredWrites stored;
   // A third of each replica's log is its own writes.
-  for (LogSequence sequence = 0; sequence < kEndSequence; ++sequence) {
-    stored.add_write({}, {kStreamIds[sequence % 3], sequence});
+  for (LogSequence sequence; sequence < kEndSequence; ++sequence) {
+    stored.add_write({}, {kStreamIds[sequence.get_value() % 3], sequence});
   }
   size_t evicted_recent_count = 0;
-  for (LogSequence sequence = 0; sequence < kEndSequence; ++sequence) {
-    ASSERT_FALSE(stored.contains_write({.origin_id = {kStreamIds[(sequence + 1) % 3], sequence}}));
+  for (LogSequence sequence; sequence < kEndSequence; ++sequence) {
+    ASSERT_FALSE(stored.contains_write(
+        {.origin_id = {kStreamIds[(sequence.get_value() + 1) % 3], sequence}}));
     evicted_recent_count +=
         sequence >= kEndSequence - 400'000 &&
-        !stored.contains_write({.origin_id = {kStreamIds[sequence % 3], sequence}});
+        !stored.contains_write({.origin_id = {kStreamIds[sequence.get_value() % 3], sequence}});
   }
   EXPECT_LT(evicted_recent_count, 4000);
 }

@@ -65,7 +65,7 @@ class CommitLogTest : public StoreFixture {
     while (const auto batch = run_task([&] { return cursor.read_next_batch(); }).value()) {
       LogRecordCursor records(*batch);
       for (LogRecord record; records.read_next(record); ++count) {
-        EXPECT_EQ(record.mutation.key.bytes, get_key_bytes(record.sequence - 1));
+        EXPECT_EQ(record.mutation.key.bytes, get_key_bytes(record.sequence.get_value() - 1));
       }
     }
     return count;
@@ -78,7 +78,7 @@ TEST_F(CommitLogTest, DiscardsEveryTearOfTheLastBatchWithoutReportingLoss) {
   constexpr size_t kSectorCount = 4;
   // The second round writes over the batches of a recycled segment.
   for (const int record_count : {10, 2000}) {
-    write_records(store_->get_durable_sequence(), record_count);
+    write_records(store_->get_durable_sequence().get_value(), record_count);
     ASSERT_OK(flush_memtables());
     const Location last = locate_record(record_count - 1);
     const size_t start = align_up(last.offset, kLogSectorSize);
@@ -99,7 +99,7 @@ TEST_F(CommitLogTest, DiscardsEveryTearOfTheLastBatchWithoutReportingLoss) {
       disk_.write_file(last.path, contents);
       ASSERT_OK(reopen_store());
       EXPECT_FALSE(store_->has_lost_data()) << "written_mask " << written_mask;
-      EXPECT_EQ(store_->get_durable_sequence(), record_count);
+      EXPECT_EQ(store_->get_durable_sequence(), LogSequence(record_count));
     }
   }
 }
@@ -115,14 +115,15 @@ TEST_F(CommitLogTest, ReportsDamageToEachPartOfTheLastBatch) {
     disk_.corrupt_byte(path, offset);
     ASSERT_OK(reopen_store());
     // Damage to padding loses nothing.
-    EXPECT_NE(store_->has_lost_data(), store_->get_durable_sequence() == 4) << "offset " << offset;
+    EXPECT_NE(store_->has_lost_data(), store_->get_durable_sequence() == LogSequence(4))
+        << "offset " << offset;
     machine_.cut_power();
   }
 }
 
 TEST_F(CommitLogTest, ReportsDamageToTheOnlyBatchOfNewAndRecycledSegments) {
   for (const int record_count : {129, 20 * 128 + 1}) {
-    write_records(store_->get_durable_sequence(), record_count);
+    write_records(store_->get_durable_sequence().get_value(), record_count);
     ASSERT_LT(locate_record(record_count - 1).offset, kLogSectorSize);
     corrupt_record(record_count - 1);
     expect_loss_until_cleared();
@@ -259,7 +260,7 @@ TEST_F(CommitLogTest, RecyclesSegmentsWithoutReplayingTheirOldRecords) {
     if (count % 1111 != 0) continue;
     ASSERT_OK(reopen_store());
     EXPECT_FALSE(store_->has_lost_data());
-    EXPECT_EQ(store_->get_durable_sequence(), count);
+    EXPECT_EQ(store_->get_durable_sequence(), LogSequence(count));
   }
   // The writes filled 40 segments.
   EXPECT_LE(get_statistics().log_bytes, 16 * 64_KiB);
@@ -361,14 +362,14 @@ TEST_F(CommitLogTest, CursorFollowsRetainedLogOverFlushAndRestart) {
   write_records(0, 1500);
   ASSERT_OK(flush_memtables());
   ASSERT_OK(reopen_store());
-  LogCursor& cursor = *store_->open_log_cursor(101).release();
+  LogCursor& cursor = *store_->open_log_cursor(LogSequence(101)).release();
   EXPECT_EQ(drain_cursor(cursor), 1400);
   for (int index = 1500; index < 1800; index += 3) {
     write_records(index, index + 3);
     EXPECT_EQ(drain_cursor(cursor), 3);
   }
   EXPECT_EQ(cursor.get_missing_record_count(), 0);
-  EXPECT_EQ(store_->get_log_bytes_from(1), 15 * 64_KiB);
+  EXPECT_EQ(store_->get_log_bytes_from(LogSequence(1)), 15 * 64_KiB);
 }
 
 TEST_F(CommitLogTest, CursorStartsNearItsRecordAlsoInRecycledAndRepackedSegments) {
@@ -394,16 +395,17 @@ TEST_F(CommitLogTest, CursorStartsNearItsRecordAlsoInRecycledAndRepackedSegments
   };
   write_records(0, 600);
   ASSERT_OK(flush_memtables());
-  run_task([&] { store_->set_log_retention(601); });
+  run_task([&] { store_->set_log_retention(LogSequence(601)); });
   write_records(600, 1500);
-  for (LogSequence sequence = 601; sequence <= 1500; sequence += 7) {
+  for (LogSequence sequence{601}; sequence <= LogSequence(1500); sequence += 7) {
     ASSERT_THAT(read_record(sequence), testing::AllOf(testing::Gt(0), testing::Le(128_KiB)));
   }
   ASSERT_OK(flush_memtables());
-  const uint64_t padded_bytes = store_->get_log_bytes_from(601);
+  const uint64_t padded_bytes = store_->get_log_bytes_from(LogSequence(601));
   simulation_.run_for(15s);
-  ASSERT_LT(store_->get_log_bytes_from(601), padded_bytes / 2);
-  for (LogSequence sequence = 601; sequence <= 1500; sequence += 7) read_record(sequence);
+  ASSERT_LT(store_->get_log_bytes_from(LogSequence(601)), padded_bytes / 2);
+  for (LogSequence sequence{601}; sequence <= LogSequence(1500); sequence += 7)
+    read_record(sequence);
 }
 
 TEST_F(CommitLogTest, RepacksRetainedSegmentsWhileCursorReads) {
@@ -411,11 +413,11 @@ TEST_F(CommitLogTest, RepacksRetainedSegmentsWhileCursorReads) {
   ASSERT_OK(reopen_store());
   write_records(0, 1500);
   ASSERT_OK(flush_memtables());
-  LogCursor& cursor = *store_->open_log_cursor(1).release();
+  LogCursor& cursor = *store_->open_log_cursor(LogSequence(1)).release();
   ASSERT_OK(run_task([&] { return cursor.read_next_batch(); }));
-  const uint64_t padded_bytes = store_->get_log_bytes_from(1);
+  const uint64_t padded_bytes = store_->get_log_bytes_from(LogSequence(1));
   simulation_.run_for(15s);
-  EXPECT_LT(store_->get_log_bytes_from(1), padded_bytes / 2);
+  EXPECT_LT(store_->get_log_bytes_from(LogSequence(1)), padded_bytes / 2);
   write_records(1500, 2000);
   EXPECT_GE(drain_cursor(cursor), 1999);
   EXPECT_EQ(cursor.get_missing_record_count(), 0);
@@ -463,7 +465,7 @@ TEST_F(CommitLogTest, PowerLossDuringRepackingLosesNoRecord) {
   ASSERT_OK(flush_memtables());
   for (int step = 1; step < 40; ++step) {
     ASSERT_OK(reopen_store());
-    LogCursor& cursor = *store_->open_log_cursor(1).release();
+    LogCursor& cursor = *store_->open_log_cursor(LogSequence(1)).release();
     ASSERT_EQ(drain_cursor(cursor), 1500);
     const size_t file_count = disk_.list_files("/data/log").size();
     simulation_.run_until([&] { return disk_.list_files("/data/log").size() > file_count; }, 11s);
@@ -473,23 +475,23 @@ TEST_F(CommitLogTest, PowerLossDuringRepackingLosesNoRecord) {
 }
 
 TEST_F(CommitLogTest, CursorCountsReleasedAndDamagedRecords) {
-  run_task([&] { store_->set_log_retention(300); });
+  run_task([&] { store_->set_log_retention(LogSequence(300)); });
   write_records(0, 600);
   ASSERT_OK(flush_memtables());
   corrupt_record(400);
   corrupt_record(599);
-  LogCursor& cursor = *store_->open_log_cursor(1).release();
+  LogCursor& cursor = *store_->open_log_cursor(LogSequence(1)).release();
   EXPECT_EQ(drain_cursor(cursor), 600 - 256 - 2);
   EXPECT_EQ(cursor.get_missing_record_count(), 256 + 2);
 }
 
 TEST_F(CommitLogTest, MutationLargerThanASegmentIsDurableAndInOrder) {
-  run_task([&] { store_->set_log_retention(1); });
+  run_task([&] { store_->set_log_retention(LogSequence(1)); });
   int record_count = 0;
   for (const size_t size : {63_KiB, 64_KiB, 1_KiB, 2_MiB, 65_KiB}) {
     ASSERT_OK(write_partition(make_key(get_key_bytes(record_count++)), encode_row(0, 0, size)));
   }
-  EXPECT_EQ(drain_cursor(*store_->open_log_cursor(1).release()), record_count);
+  EXPECT_EQ(drain_cursor(*store_->open_log_cursor(LogSequence(1)).release()), record_count);
   ASSERT_OK(reopen_store());
   EXPECT_FALSE(store_->has_lost_data());
   write_records(record_count, record_count + 1);
@@ -531,7 +533,7 @@ TEST_F(CommitLogTest, RecyclesTheClosedSegmentsOfAReleasedBacklog) {
   ASSERT_OK(flush_memtables());
   simulation_.run_for(1s);  // Until the spare segment is complete.
   const std::vector<std::string> paths = disk_.list_files("/data/log");
-  run_task([&] { store_->set_log_retention(150); });
+  run_task([&] { store_->set_log_retention(LogSequence(150)); });
   fill_segments(4);
   write_records(0, 10);
   EXPECT_THAT(disk_.list_files("/data/log"), testing::IsSubsetOf(paths));
@@ -575,7 +577,7 @@ TEST_F(CommitLogTest, OpensASegmentThatIsTruncatedWithinADiskSector) {
   const auto reopened = open_store();
   ASSERT_OK(reopened);
   EXPECT_TRUE((*reopened)->has_lost_data());
-  EXPECT_EQ((*reopened)->get_durable_sequence(), 2);
+  EXPECT_EQ((*reopened)->get_durable_sequence(), LogSequence(2));
 }
 
 TEST_F(CommitLogTest, FullCopyOnWriteDiskRefusesWritesUntilItHasSpace) {

@@ -217,7 +217,7 @@ class StoreModelTest : public StoreFixture,
   WorkloadGenerator generator_{GetParam()};
   std::vector<TestPartition> partitions_;
   std::deque<PendingWrite> pending_writes_;
-  LogSequence acknowledged_sequence_ = 0;
+  LogSequence acknowledged_sequence_;
 };
 
 TEST_P(StoreModelTest, MatchesReferenceUnderConcurrencyAndCrashes) {
