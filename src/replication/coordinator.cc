@@ -287,9 +287,9 @@ Task<> Coordinator::wait_for_accepted_writes() {
   return components_->local_replica.wait_until_synced();
 }
 
-Task<> Coordinator::fence_replica(NodeId node) {
+Task<> Coordinator::fence_acknowledgements(NodeId node) {
   log_debug("fencing the acknowledgements of node {}", node);
-  components_->write_rounds.record_fence();
+  components_->write_rounds.record_acknowledgement_fence();
   // A delayed watermark of the node's previous process would claim writes that it has lost.
   if (const auto& metadata = components_->cluster.get_metadata();
       metadata != nullptr && node < metadata->get_nodes().size()) {

@@ -119,7 +119,7 @@ class Coordinator {
   // counts an acknowledgement of `node`, even one already received. Completes when all writes that
   // this core had accepted are synced. Only replicas coordinate writes, so other nodes need no
   // fence, and a fence need not survive a restart.
-  Task<> fence_replica(NodeId node);
+  Task<> fence_acknowledgements(NodeId node);
 
   // Catch-up calls `repair_with_peer` after it dropped writes that `peer` may lack, and again, also
   // after a restart, until a call succeeds. Success means that `peer` has synced all that this core

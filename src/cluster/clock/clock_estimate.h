@@ -54,14 +54,14 @@ struct ClockEstimate {
   uint32_t get_max_trusted_time() const {
     if (status == ClockStatus::starting) return UINT32_MAX;
     const int64_t time = purge_offset ? compute_unix_time(*purge_offset + margin) : 0;
-    return std::clamp<int64_t>(time, max_peer_fence, UINT32_MAX);
+    return std::clamp<int64_t>(time, max_peer_purge_cutoff, UINT32_MAX);
   }
 
   ClockStatus status = ClockStatus::starting;
   Duration margin{};
   std::optional<Majority> majority;      // Absent if no peer has answered.
   std::optional<Duration> purge_offset;  // Of the PurgeTime. Absent if the node has none.
-  uint32_t max_peer_fence = 0;           // The latest purge fence that a peer has reported.
+  uint32_t max_peer_purge_cutoff = 0;    // The latest purge cutoff that a peer has reported.
 };
 
 }  // namespace widecore::cluster

@@ -60,9 +60,10 @@ void ClockEstimator::update_estimate(Duration local_offset, Duration min_purge_o
     estimate_.status = has_been_verified_ ? ClockStatus::skewed : ClockStatus::unverified;
   }
   if (purge_time_) estimate_.purge_offset = purge_time_->offset;
-  estimate_.max_peer_fence = 0;
+  estimate_.max_peer_purge_cutoff = 0;
   for (const Peer& peer : peers_ | std::views::values) {
-    estimate_.max_peer_fence = std::max(estimate_.max_peer_fence, peer.sample.purge_fence);
+    estimate_.max_peer_purge_cutoff =
+        std::max(estimate_.max_peer_purge_cutoff, peer.sample.purge_cutoff);
   }
 }
 

@@ -25,7 +25,7 @@ struct ClockSample {
   Duration wall_offset{};
   bool is_verified = true;  // Whether the peer assigns timestamps with that clock.
   std::optional<PurgeTime> purge_time;
-  uint32_t purge_fence = 0;
+  uint32_t purge_cutoff = 0;
 };
 
 // Derives a ClockEstimate from readings of the local and the peers' clocks, by the rules of

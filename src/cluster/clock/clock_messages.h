@@ -25,9 +25,9 @@ struct ClockReading {
   std::vector<Duration> accepted_times;  // Only release 0.3.0 uses them.
   // Release 0.3.0 sends neither of these.
   std::optional<PurgeTimeRecord> purge_time;
-  uint32_t purge_fence = 0;
+  uint32_t purge_cutoff = 0;
   WIDECORE_FIELDS(wall_time, usable_purge_time, is_verified, accepted_times, purge_time,
-                  purge_fence)
+                  purge_cutoff)
 };
 
 // It goes to core 0.

@@ -77,11 +77,11 @@ std::vector<NodeId> select_peers(const ClusterMetadata& metadata) {
 
 ClockSample make_sample(const ClockReading& reading) {
   ClockSample sample{convert_to_offset(reading.wall_time), reading.is_verified,
-                     reading.purge_time.transform(decode_purge_time), reading.purge_fence};
-  // The peer runs release 0.3.0. Its time is a proposal, and an upper bound of its fence.
+                     reading.purge_time.transform(decode_purge_time), reading.purge_cutoff};
+  // The peer runs release 0.3.0. Its time is a proposal, and an upper bound of its cutoff.
   if (!reading.purge_time && reading.usable_purge_time) {
     sample.purge_time = decode_purge_time({.time = *reading.usable_purge_time});
-    sample.purge_fence = *reading.usable_purge_time / 1s;
+    sample.purge_cutoff = *reading.usable_purge_time / 1s;
   }
   return sample;
 }
@@ -217,10 +217,10 @@ Task<> ClockService::reset_offsets() {
   return publish_estimate();
 }
 
-Task<> ClockService::apply_fence_reset() {
+Task<> ClockService::apply_cutoff_reset() {
   if (get_status() == ClockStatus::starting) co_return;
   co_await publish_estimate();
-  request_comparison();  // The samples have the peers' former fences.
+  request_comparison();  // The samples have the peers' former cutoffs.
   co_await try_save_state();
 }
 
@@ -253,7 +253,7 @@ ClockReading ClockService::make_reading() const {
       .usable_purge_time = estimator_.find_usable_purge_offset(offset).transform(convert_to_time),
       .is_verified = estimator_.is_verified_offset(offset),
       .purge_time = estimator_.get_purge_time().transform(encode_purge_time),
-      .purge_fence = get_purge_cutoff_()};
+      .purge_cutoff = get_purge_cutoff_()};
 }
 
 void ClockService::request_comparison() { comparison_requested_.set(); }

@@ -30,7 +30,7 @@ class ClockService {
                std::string state_path, Duration margin);
 
   // `get_purge_cutoff()` returns the time before which this node refuses client writes.
-  void set_fence_function(std::function<WallSeconds()> get_purge_cutoff) {
+  void set_purge_cutoff_function(std::function<WallSeconds()> get_purge_cutoff) {
     get_purge_cutoff_ = std::move(get_purge_cutoff);
   }
   // If the file is absent or damaged, the node has no purge time until a peer or the operator
@@ -56,8 +56,8 @@ class ClockService {
   // Sets the purge time to the local wall clock and discards all samples, without asking a peer.
   // Tests use it to skip time.
   Task<> reset_offsets();
-  // Call when the purge fence was lowered, so that the purge time follows the wall clocks down.
-  Task<> apply_fence_reset();
+  // Call when the purge cutoff was lowered, so that the purge time follows the wall clocks down.
+  Task<> apply_cutoff_reset();
   // Call when `peer` has answered, so that writes need not wait for the next periodic measurement.
   Task<> measure_first_peer(NodeId peer);
   // Lets the node assign timestamps although no peer has verified its clock.

@@ -22,7 +22,7 @@ constexpr std::string_view kMoveAssertion =
 
 void AddressTracker::start(std::optional<uint64_t> claim_version) {
   claim_version_ = claim_version;
-  is_vote_fenced_ = claim_version.has_value();
+  is_predecessor_vote_fenced_ = claim_version.has_value();
   handle_publication();
   transport_.register_call_handler<AddressRequest>(
       std::bind_front(&AddressTracker::answer_request, this));
@@ -57,7 +57,7 @@ Task<Result<>> AddressTracker::claim_identity() {
 
 Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
                                                  BannedNodeSource list_banned_nodes) {
-  is_vote_fenced_ = false;
+  is_predecessor_vote_fenced_ = false;
   invalidate_position_file();
   // Nodes that have moved find each other only by their claims. The early claim of an empty node
   // would stop a predecessor that has completed writes with other superseded nodes.
@@ -69,7 +69,8 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
     // An empty node does not share the vote of its predecessor.
     std::set<NodeId> missing_nodes;
     if (has_data) missing_nodes = list_missing_voters(probe.confirming_nodes);
-    is_vote_fenced_ = has_claimed && owns_identity() && (is_vote_fenced_ || missing_nodes.empty());
+    is_predecessor_vote_fenced_ =
+        has_claimed && owns_identity() && (is_predecessor_vote_fenced_ || missing_nodes.empty());
     missing_nodes.merge(co_await list_missing_replicas(probe.confirming_nodes, banned_nodes));
     if (!missing_nodes.empty()) {
       progress_.report_takeover_wait(fmt::format(
@@ -78,7 +79,7 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
           format_node_addresses(replica_.get_topology(), missing_nodes),
           format_uuid(get_local_node().host_id),
           has_data ? "" : " or are empty nodes in the same wait", kMoveAssertion));
-      if (is_vote_fenced_) banned_nodes = co_await list_banned_nodes();
+      if (is_predecessor_vote_fenced_) banned_nodes = co_await list_banned_nodes();
       co_await sleep_for(kRetryDelay);
     } else if (!owns_identity()) {
       co_await publish_claim(std::move(probe.peers));
@@ -87,7 +88,7 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
     }
   }
   CO_RETURN_IF_ERROR(co_await claim_identity());
-  is_vote_fenced_ = true;
+  is_predecessor_vote_fenced_ = true;
   co_return Result<>();
 }
 

@@ -43,7 +43,7 @@ class AddressTracker {
   using BannedNodeSource = std::function<Task<std::set<NodeId>>()>;
   Task<Result<>> fence_predecessor(bool has_data, BannedNodeSource list_banned_nodes);
   // False while an earlier process may be able to use the local vote in a majority.
-  bool is_vote_fenced() const { return is_vote_fenced_; }
+  bool is_predecessor_vote_fenced() const { return is_predecessor_vote_fenced_; }
   // Completes when the exchanges that were requested before the call have ended.
   Task<> wait_for_exchanges();
   // From now on, the process ends when owns_identity() becomes false. Its peers have then fenced
@@ -86,7 +86,7 @@ class AddressTracker {
   FailureDetector& failure_detector_;
   StartProgress& progress_;
   bool is_ownership_enforced_ = false;
-  bool is_vote_fenced_ = false;
+  bool is_predecessor_vote_fenced_ = false;
   std::optional<uint64_t> claim_version_;
   uint64_t superseded_claim_version_ = 0;
   std::set<rpc::Endpoint> pending_peers_;

@@ -61,7 +61,7 @@ WitnessResponse RaftDriver::answer_witness_request(const WitnessRequest& request
   const NodeInfo* requester = replica_.get_topology().find_node_by_incarnation(request.server);
   return {.state_version = version == record_.witnessed_versions.end() ? 0 : version->second,
           .epoch = replica_.get_epoch(),
-          .is_verified = is_verified() && address_tracker_.is_vote_fenced() &&
+          .is_verified = is_verified() && address_tracker_.is_predecessor_vote_fenced() &&
                          !failure_tracker_.may_have_missed_commits(),
           .log_end = record_.state.get_log_end(),
           .has_lost_state = !is_registered(),
@@ -72,7 +72,7 @@ WitnessResponse RaftDriver::answer_witness_request(const WitnessRequest& request
 }
 
 bool RaftDriver::may_exchange_message(const raft::Message& message) const {
-  return address_tracker_.is_vote_fenced() &&
+  return address_tracker_.is_predecessor_vote_fenced() &&
          (is_incarnation_new_ || !recovery_.is_message_blocked(message));
 }
 
@@ -199,7 +199,7 @@ Task<> RaftDriver::run_output_loop() {
     }
     // A message has no effect here until its sender's version is durable.
     if (std::exchange(has_unsaved_witness_, false) || output.state) co_await save_record();
-    if (address_tracker_.is_vote_fenced() &&
+    if (address_tracker_.is_predecessor_vote_fenced() &&
         (is_incarnation_new_ || is_in_phase(VoterRecovery::Phase::verified))) {
       record_raft_state_verified();
     }

@@ -397,13 +397,13 @@ Task<std::string> SchemaBarrier::format_replicas(const PendingSchemaChange& pend
 
 Task<std::vector<NodeId>> SchemaBarrier::find_outdated_quorum(const Placements& placements,
                                                               NodePredicate has_change) {
-  std::vector<NodeId> unfenced_nodes =
+  std::vector<NodeId> outdated_nodes =
       select_members(*placements.topology, std::not_fn(has_change));
-  if (placements.replica_maps.empty()) co_return unfenced_nodes;
+  if (placements.replica_maps.empty()) co_return outdated_nodes;
   for (const auto& placement : placements.replica_maps) {
     co_await yield_if_needed();
     std::vector<NodeId> quorum =
-        find_quorum_among(unfenced_nodes, *placement, *placements.topology);
+        find_quorum_among(outdated_nodes, *placement, *placements.topology);
     if (!quorum.empty()) co_return quorum;
   }
   co_return std::vector<NodeId>();

@@ -42,7 +42,7 @@ Result<> PurgeGate::admit_mutation(const PartitionKey& key,
     const PurgeEpoch min_epoch = range.min_copy_epoch;
     if (stamp.purge_epoch >= min_epoch) return {};
     // Nothing of a later table is purged, and its replicas need not know the epoch.
-    if (key.table_id >= std::max(range.fenced_table_id_limit, range.horizon.table_id_limit)) {
+    if (key.table_id >= std::max(range.cutoff_table_id_limit, range.horizon.table_id_limit)) {
       return {};
     }
     refused_mutations_.increment();
@@ -91,7 +91,7 @@ Result<> PurgeGate::check_write_age(const PartitionKey& key, Bytes partition,
                     timestamp);
 }
 
-// A time before the fence would make the peers refuse the replay.
+// A time before the cutoff would make the peers refuse the replay.
 WallSeconds PurgeGate::get_max_creation_time() const {
   return std::max(clock_estimate_->get_max_trusted_time(), state_.get_min_write_time());
 }

@@ -8,7 +8,7 @@
 namespace widecore::convergence {
 namespace {
 
-// Fences and horizons are in whole seconds.
+// Cutoffs and horizons are in whole seconds.
 constexpr Duration kMinInterval = 1s;
 // Longer than the holder waits for its cursors.
 constexpr Duration kDeliveryTimeout = 15s;

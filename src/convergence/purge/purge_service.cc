@@ -18,9 +18,9 @@ constexpr RecordFormat kStateFormat{"WCPURGES", 4};
 // The last version without the times of first writes.
 constexpr uint32_t kUntrackedStateVersion = 2;
 constexpr Duration kCallTimeout = 10s;
-// The time for older read repairs to finish before a fence would refuse them. Safety does not
+// The time for older read repairs to finish before a cutoff would refuse them. Safety does not
 // depend on it.
-constexpr Duration kMaxFenceDelay = 2s;
+constexpr Duration kMaxCutoffDelay = 2s;
 constexpr Duration kRecoveryRetryInterval = 500ms;
 // A horizon is two margins behind the slowest clock, which may be one behind the local clock.
 constexpr int kFloorConfirmationMarginCount = 3;
@@ -164,7 +164,7 @@ PurgeService::PurgeService(rpc::RpcService& rpc, cluster::ClockService& clock,
       options_(std::move(options)),
       clock_(clock),
       first_writes_(list_stores(cores_)) {
-  clock_.set_fence_function([this] { return get_state().get_min_write_time(); });
+  clock_.set_purge_cutoff_function([this] { return get_state().get_min_write_time(); });
 }
 
 Task<Result<>> PurgeService::load_state() {
@@ -248,7 +248,7 @@ Task<Result<PurgeRound>> PurgeService::begin_round(Token first_token, Token last
                          first_token, last_token);
   }
   CO_ASSIGN_OR_RETURN(round.probes, co_await probe_replicas(round));
-  round.min_write_time = choose_fence_time(round.probes);
+  round.min_write_time = choose_cutoff_time(round.probes);
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, {}));
   const PurgeHorizon settled = co_await settle_batches(round.min_write_time);
   round.min_replay_time = settled.time;
@@ -265,16 +265,16 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
     state.epoch = std::max(state.epoch, probe.max_epoch.get_next());
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
-  co_await sleep_for(std::min(kMaxFenceDelay, options_.margin / 4));
+  co_await sleep_for(std::min(kMaxCutoffDelay, options_.margin / 4));
   // A settling may have failed during the repair.
   round.min_replay_time = std::min(round.min_replay_time, settled_.time);
-  Result<> status = co_await raise_fence_and_horizon(round, state.epoch);
+  Result<> status = co_await raise_cutoff_and_horizon(round, state.epoch);
   if (!status && status.error().code == ErrorCode::conflict && round.min_replay_time != 0) {
     // After the announcement of a batch replay, the round ends as after a failed settling.
     round.min_replay_time = 0;
     round.settled_table_id_limit = TableId();
     const Error refusal = std::move(status.error());
-    status = co_await raise_fence_and_horizon(round, state.epoch);
+    status = co_await raise_cutoff_and_horizon(round, state.epoch);
     if (status) {
       failed_settle_count_.increment();
       log_info("the purge horizon is held back: {}", refusal.message);
@@ -284,23 +284,24 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   co_return status;
 }
 
-Task<Result<>> PurgeService::raise_fence_and_horizon(const PurgeRound& round, PurgeEpoch epoch) {
+Task<Result<>> PurgeService::raise_cutoff_and_horizon(const PurgeRound& round, PurgeEpoch epoch) {
   const TableId next_table_id = round.metadata->get_schema().next_table_id;
   RangePurgeState state{.epoch = epoch,
                         .min_copy_epoch = epoch,
                         .min_replay_time = round.min_replay_time,
-                        .fenced_table_id_limit = next_table_id};
+                        .cutoff_table_id_limit = next_table_id};
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
-  // The second margin keeps a tombstone until every write that was concurrent with it is fenced.
+  // The second margin keeps a tombstone until every write that was concurrent with it is refused.
   state.horizon = {subtract_saturating(round.min_replay_time, options_.margin),
                    std::min(next_table_id, round.settled_table_id_limit)};
   state.floor_version = find_confirmed_floor_version(round, state.horizon.time);
   co_return co_await raise_replicas(round, state);
 }
 
-// A write that was accepted before a floor's installation can be replayed until it is fenced. Its
-// coordinator's clock may have been one margin ahead, which is the horizon's distance to the fence.
+// A write that was accepted before a floor's installation can be replayed until a cutoff passes it.
+// Its coordinator's clock may have been one margin ahead, which is the horizon's distance to the
+// cutoff.
 uint64_t PurgeService::find_confirmed_floor_version(const PurgeRound& round,
                                                     WallSeconds horizon_time) const {
   FloorInstallation installation = batch_log_floors_;
@@ -333,15 +334,15 @@ Task<PurgeHorizon> PurgeService::settle_batches(WallSeconds time) {
   co_return PurgeHorizon{std::min(time, settled_.time), settled_.table_id_limit};
 }
 
-Task<Result<WallSeconds>> PurgeService::fence_writes(std::set<NodeId> nodes, WallSeconds time,
-                                                     MetadataEpoch topology_epoch) {
+Task<Result<WallSeconds>> PurgeService::raise_write_cutoff(std::set<NodeId> nodes, WallSeconds time,
+                                                           MetadataEpoch topology_epoch) {
   for (const NodeId node : nodes) {
     if (!cores_[0].cluster->is_node_up(node)) {
       co_return make_error(ErrorCode::unavailable, "node {} is down", node);
     }
   }
   CO_ASSIGN_OR_RETURN(const Probes probes, co_await probe_nodes(std::move(nodes), {}));
-  time = std::min(time, choose_fence_time(probes));
+  time = std::min(time, choose_cutoff_time(probes));
   // The users of a batch log that this node does not know yet have all floors that it has.
   batch_log_floors_ = floors_.find_installation(subtract_saturating(time, options_.margin));
   for (const auto& [node, probe] : probes) batch_log_floors_.include_nodes(probe.floors);
@@ -367,11 +368,11 @@ Task<Result<WallSeconds>> PurgeService::suspend_purging(std::vector<TableId> tab
     const MetadataEpoch epoch = metadata->get_topology().epoch;
     if (epoch != get_metadata()->get_topology().epoch) continue;
     if (are_all_held) co_return 0;
-    co_return co_await fence_writes(nodes, clock_.get_purge_seconds(), epoch);
+    co_return co_await raise_write_cutoff(nodes, clock_.get_purge_seconds(), epoch);
   }
 }
 
-Task<Result<bool>> PurgeService::reset_fences() {
+Task<Result<bool>> PurgeService::reset_cutoffs() {
   CO_RETURN_IF_ERROR(cores_[0].cluster->get_clock_gate().check_local_clock());
   CO_RETURN_IF_ERROR(co_await cores_[0].cluster->catch_up_with_log());
   const auto metadata = get_metadata();
@@ -379,24 +380,24 @@ Task<Result<bool>> PurgeService::reset_fences() {
   for (size_t node = 0; node < metadata->get_nodes().size(); ++node) {
     if (metadata->get_node(node).is_participant()) nodes.push_back(node);
   }
-  bool has_future_fence = false;
+  bool has_future_cutoff = false;
   PurgeEpoch epoch;
   for (const NodeId node : nodes) {
     CO_ASSIGN_OR_RETURN(const PurgeState state, co_await fetch_state(node));
-    has_future_fence |=
+    has_future_cutoff |=
         state.get_min_write_time() > get_wall_seconds() || cores_[0].gate->has_future_hold(state);
     epoch = std::max({epoch, state.get_reset().epoch, state.get_max_epoch(kMinToken, kMaxToken)});
   }
   const Timestamp max_floor = metadata->get_schema().timestamp_floors->get_max_floor();
-  if (!has_future_fence && max_floor < get_wall_microseconds()) co_return false;
-  const WallSeconds fence_time = subtract_saturating(get_wall_seconds(), options_.margin);
-  const WallSeconds horizon_time = subtract_saturating(fence_time, options_.margin);
+  if (!has_future_cutoff && max_floor < get_wall_microseconds()) co_return false;
+  const WallSeconds cutoff_time = subtract_saturating(get_wall_seconds(), options_.margin);
+  const WallSeconds horizon_time = subtract_saturating(cutoff_time, options_.margin);
   if (const Timestamp limit = to_microseconds(horizon_time * 1s); max_floor > limit) {
     CO_RETURN_IF_ERROR(co_await cores_[0].cluster->change_schema(FloorChange{.max_floor = limit}));
   }
   // No node may accept a write while another would purge it at once.
-  for (const WallSeconds max_fence_time : {UINT32_MAX, fence_time}) {
-    const PurgeResetRequest request{{++epoch, horizon_time, max_fence_time}};
+  for (const WallSeconds max_cutoff_time : {UINT32_MAX, cutoff_time}) {
+    const PurgeResetRequest request{{++epoch, horizon_time, max_cutoff_time}};
     for (const NodeId node : nodes) CO_RETURN_IF_ERROR(co_await call_node(node, request));
   }
   co_return true;
@@ -543,7 +544,7 @@ Task<Result<std::monostate>> PurgeService::handle_request(PurgeResetRequest requ
     co_return make_error(ErrorCode::not_ready, "the node is recovering its purge state");
   }
   CO_RETURN_IF_ERROR(co_await merge_state(PurgeState(request.reset)));
-  co_await clock_.apply_fence_reset();
+  co_await clock_.apply_cutoff_reset();
   co_return std::monostate();
 }
 
@@ -570,7 +571,7 @@ Task<Result<PurgeService::Probes>> PurgeService::probe_replicas(const PurgeRound
 }
 
 // The slowest clock decides, so one that runs fast cannot make the replicas refuse writes.
-WallSeconds PurgeService::choose_fence_time(const Probes& probes) {
+WallSeconds PurgeService::choose_cutoff_time(const Probes& probes) {
   WallSeconds slowest_time = clock_.get_purge_seconds();
   for (const auto& [node, probe] : probes) slowest_time = std::min(slowest_time, probe.wall_time);
   return subtract_saturating(slowest_time, options_.margin);

@@ -88,8 +88,8 @@ class PurgeService {
   // admitted earlier are then visible. Errors: unavailable: a node is down. conflict: the topology
   // epoch is not `topology_epoch`.
   //         Those of a call.
-  Task<Result<WallSeconds>> fence_writes(std::set<NodeId> nodes, WallSeconds time,
-                                         MetadataEpoch topology_epoch);
+  Task<Result<WallSeconds>> raise_write_cutoff(std::set<NodeId> nodes, WallSeconds time,
+                                               MetadataEpoch topology_epoch);
   // Counts the new processes, which may have another disk, and the announcements of batch replays
   // that this node's probes have found. After either, a settling must read the batch logs whole.
   uint64_t get_probe_change_count() const { return probe_change_count_; }
@@ -97,7 +97,7 @@ class PurgeService {
   // that is written later. It starts a hold of the tables on all of their replicas, and returns 0.
   // If a replica's release has no holds, it returns a time that is past by the clocks of all of
   // them and after all horizons, to which the caller must raise earlier expiry times. Errors: those
-  // of fence_writes() and of a replica's filesystem.
+  // of raise_write_cutoff() and of a replica's filesystem.
   Task<Result<WallSeconds>> suspend_purging(std::vector<TableId> table_ids);
   // Returns the greatest state that a replica has of `token`. Errors: as learn_from_peer().
   Task<Result<RangePurgeState>> fetch_range_state(Token token);
@@ -109,9 +109,9 @@ class PurgeService {
       std::span<const Token> tokens);
 
   // Durably merges the state of `node` into this node's. A node that has lost data of a range, or
-  // is new to it, calls this for each source before it pulls the range. If has_fenced_range() then
-  // holds, it must discard what it has of the range and not merge it, because the tombstones that
-  // it lost may no longer exist anywhere. Errors: those of the call and of the filesystem.
+  // is new to it, calls this for each source before it pulls the range. If has_cutoff_in_range()
+  // then holds, it must discard what it has of the range and not merge it, because the tombstones
+  // that it lost may no longer exist anywhere. Errors: those of the call and of the filesystem.
   Task<Result<>> learn_from_peer(NodeId node);
   // Durably sets PurgeState::has_erasure(). Errors: not_ready, and those of the filesystem.
   Task<Result<>> record_erasure();
@@ -120,13 +120,12 @@ class PurgeService {
   Task<> record_permanent_losses(std::vector<PermanentLoss> losses);
   const PurgeState& get_state() const { return cores_[0].gate->get_state(); }
   FloorService& get_floor_service() { return floors_; }
-  // The clock that bounds this node's fences and horizons.
+  // The clock that bounds this node's cutoffs and horizons.
   cluster::ClockService& get_clock() { return clock_; }
-  // Lowers the fences, horizons, holds and floors of all nodes to the present, and returns false if
-  // none was in the future. Only the operator knows whether the clocks are right now, or were right
-  // before. Errors: those of ClockGate::check_local_clock() and
-  // of a call.
-  Task<Result<bool>> reset_fences();
+  // Lowers the cutoffs, horizons, holds and floors of all nodes to the present, and returns false
+  // if none was in the future. Only the operator knows whether the clocks are right now, or were
+  // right before. Errors: those of ClockGate::check_local_clock() and of a call.
+  Task<Result<bool>> reset_cutoffs();
 
  private:
   const std::shared_ptr<const cluster::ClusterMetadata>& get_metadata() const {
@@ -143,13 +142,13 @@ class PurgeService {
   Task<Result<Probes>> probe_nodes(std::set<NodeId> nodes, PurgeProbeRequest request);
   Task<Result<Probes>> probe_replicas(const PurgeRound& round);
   // The time before which the probed nodes may refuse client writes.
-  WallSeconds choose_fence_time(const Probes& probes);
+  WallSeconds choose_cutoff_time(const Probes& probes);
   // Sets the request's process_id and batch_replay_count for each node.
   Task<Result<>> raise_nodes(const Probes& probes, PurgeRaiseRequest request);
   Task<Result<>> raise_replicas(const PurgeRound& round, RangePurgeState range_state);
   uint64_t find_confirmed_floor_version(const PurgeRound& round, WallSeconds horizon_time) const;
   // The last two steps of a round.
-  Task<Result<>> raise_fence_and_horizon(const PurgeRound& round, PurgeEpoch epoch);
+  Task<Result<>> raise_cutoff_and_horizon(const PurgeRound& round, PurgeEpoch epoch);
   // Returns the latest time, up to `time`, before which all logged batches are known to be settled,
   // and the limit of the table ids that existed then. Both are 0 after a failure.
   Task<PurgeHorizon> settle_batches(WallSeconds time);
@@ -168,7 +167,7 @@ class PurgeService {
   cluster::ClockService& clock_;
   FirstWriteTracker first_writes_;
   FloorService floors_{rpc_, clock_, cores_, options_.margin};
-  FloorInstallation batch_log_floors_;  // Of the nodes of the last fence_writes().
+  FloorInstallation batch_log_floors_;  // Of the nodes of the last raise_write_cutoff().
   Semaphore state_mutex_{1};
   // What the callers that wait for the mutex will add. One save stores all of it.
   PurgeState queued_additions_;

@@ -9,7 +9,7 @@ void RangePurgeState::raise_to(const RangePurgeState& other) {
   min_copy_epoch = std::max(min_copy_epoch, other.min_copy_epoch);
   min_replay_time = std::max(min_replay_time, other.min_replay_time);
   horizon = std::max(horizon, other.horizon);
-  fenced_table_id_limit = std::max(fenced_table_id_limit, other.fenced_table_id_limit);
+  cutoff_table_id_limit = std::max(cutoff_table_id_limit, other.cutoff_table_id_limit);
   floor_version = std::max(floor_version, other.floor_version);
 }
 
@@ -130,15 +130,15 @@ void PurgeState::lower_first_write_time(TableId table_id, WallSeconds time) {
 
 void PurgeState::apply_reset(const PurgeReset& reset) {
   reset_ = reset;
-  min_write_time_ = std::min(min_write_time_, reset.max_fence_time);
+  min_write_time_ = std::min(min_write_time_, reset.max_cutoff_time);
   for (auto& [first_token, state] : ranges_) {
-    state.min_replay_time = std::min(state.min_replay_time, reset.max_fence_time);
+    state.min_replay_time = std::min(state.min_replay_time, reset.max_cutoff_time);
     state.horizon.time = std::min(state.horizon.time, reset.max_horizon_time);
   }
   for (auto& [table_id, time] : former_horizons_) time = std::min(time, reset.max_horizon_time);
   for (auto& [table_id, time] : first_write_times_) time = std::min(time, reset.max_horizon_time);
-  // The fence is one margin before the time of the reset, and the horizon two.
-  const int64_t reset_time = 2 * int64_t{reset.max_fence_time} - reset.max_horizon_time;
+  // The cutoff is one margin before the time of the reset, and the horizon two.
+  const int64_t reset_time = 2 * int64_t{reset.max_cutoff_time} - reset.max_horizon_time;
   for (auto& [table_id, time] : hold_times_) time = std::min<int64_t>(time, reset_time);
 }
 

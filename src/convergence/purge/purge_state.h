@@ -40,11 +40,11 @@ struct RangePurgeState {
   WallSeconds min_replay_time = 0;
   PurgeHorizon horizon;
   // Raised with min_copy_epoch. No round has included the replicas of the tables from this id on.
-  TableId fenced_table_id_limit;
+  TableId cutoff_table_id_limit;
   // Raised with the horizon. No write that violates this version of the TimestampFloors can still
   // be stored in the range.
   uint64_t floor_version = 0;
-  WIDECORE_FIELDS(epoch, min_copy_epoch, min_replay_time, horizon, fenced_table_id_limit,
+  WIDECORE_FIELDS(epoch, min_copy_epoch, min_replay_time, horizon, cutoff_table_id_limit,
                   floor_version)
 
   void raise_to(const RangePurgeState& other);
@@ -57,8 +57,8 @@ struct PurgeReset {
   // Above all earlier epochs. Client writes with an earlier one are refused, whatever their time.
   PurgeEpoch epoch;
   WallSeconds max_horizon_time = 0;
-  WallSeconds max_fence_time = 0;
-  WIDECORE_FIELDS(epoch, max_horizon_time, max_fence_time)
+  WallSeconds max_cutoff_time = 0;
+  WIDECORE_FIELDS(epoch, max_horizon_time, max_cutoff_time)
 
   auto operator<=>(const PurgeReset&) const = default;
 };
@@ -106,7 +106,7 @@ class PurgeState {
   // The greatest epoch of the tokens from `first` through `last`.
   PurgeEpoch get_max_epoch(Token first, Token last) const;
   // False only if no replica, as far as this node took part, can have purged any of these tokens.
-  bool has_fenced_range(Token first, Token last) const {
+  bool has_cutoff_in_range(Token first, Token last) const {
     return get_max_epoch(first, last) != PurgeEpoch();
   }
   // Returns the maximal parts of `span` in which `predicate(range_state, other_range_state)` holds.

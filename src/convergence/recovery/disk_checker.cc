@@ -31,7 +31,7 @@ Result<> DiskChecker::compare_epoch(MetadataEpoch epoch) {
   return make_error(ErrorCode::not_ready, "the local metadata is before epoch {}", epoch);
 }
 
-// Every replica raises its epoch before any raises the fence. A disk that lacks the epoch is from
+// Every replica raises its epoch before any raises the cutoff. A disk that lacks the epoch is from
 // before the round, so it may hold rows whose tombstones no longer exist. After a known rollback
 // the peer's epoch is enough: the round's remaining steps may still reach the peer during the pull.
 // Only the tokens of that round are lost. The rest of their ring range may have had other replicas
@@ -61,12 +61,15 @@ Task<Result<>> DiskChecker::compare_purge_state(NodeId peer, const PurgeState& p
     }
     for (const TokenSpan span : spans) {
       has_new_damage |= !known_damage.overlaps_span(part.table_id, span);
-      // The present disk can lack a round's epoch only until a replica raises that round's fence.
-      const auto is_fenced = [](const RangePurgeState& local, const RangePurgeState& remote) {
+      // The present disk can lack a round's epoch only until a replica raises that round's cutoff.
+      const auto has_passed_cutoff = [](const RangePurgeState& local,
+                                        const RangePurgeState& remote) {
         return remote.min_copy_epoch > local.epoch;
       };
       const bool predates_purge_round =
-          !context_.purge.get_state().list_matching_spans(peer_state, span, is_fenced).empty();
+          !context_.purge.get_state()
+               .list_matching_spans(peer_state, span, has_passed_cutoff)
+               .empty();
       // If the disk is an old copy, the peer's observation has added a loss that is not redundant.
       Loss loss{.table_id = part.table_id,
                 .span = span,

@@ -109,8 +109,9 @@ Task<> DiskVerifier::send_request(NodeId witness) {
   Result<bool> needs_pull = false;
   if (phase == RoundPhase::replaying) {
     needs_pull = co_await request_replay(witness);
-  } else if (Result<> response = co_await (phase == RoundPhase::fencing ? request_fence(witness)
-                                                                        : request_relays(witness));
+  } else if (Result<> response =
+                 co_await (phase == RoundPhase::fencing ? request_acknowledgement_fence(witness)
+                                                        : request_relays(witness));
              !response) {
     needs_pull = std::unexpected(std::move(response.error()));
   }
@@ -145,11 +146,12 @@ RequestOutcome DiskVerifier::classify_failure(NodeId witness, const Error& error
              : RequestOutcome::delayed;
 }
 
-Task<Result<>> DiskVerifier::request_fence(NodeId peer) {
-  Result<FenceResponse> outcome = co_await context_.call_node(peer, FenceRequest{}, kFenceTimeout);
+Task<Result<>> DiskVerifier::request_acknowledgement_fence(NodeId peer) {
+  Result<AcknowledgementFenceResponse> outcome =
+      co_await context_.call_node(peer, AcknowledgementFenceRequest{}, kFenceTimeout);
   context_.unreachable_peers.erase(peer);
   if (!outcome && is_link_failure(outcome.error())) context_.unreachable_peers.insert(peer);
-  CO_ASSIGN_OR_RETURN(const FenceResponse response, std::move(outcome));
+  CO_ASSIGN_OR_RETURN(const AcknowledgementFenceResponse response, std::move(outcome));
   if (response.position) {
     const ObservationRun run = response.position->get_observation_run();
     if (context_.initial_state.has_active_witness(peer, run)) {

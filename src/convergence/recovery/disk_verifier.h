@@ -17,8 +17,9 @@ class DiskVerifier {
   // Completes when every reachable witness has answered, or a trusted disk has stopped waiting.
   Event& get_first_round_completion() { return first_round_completion_; }
 
-  // Sends a FenceRequest, and records a loss if the local purge state is behind the peer's.
-  Task<Result<>> request_fence(NodeId peer);
+  // Sends a AcknowledgementFenceRequest, and records a loss if the local purge state is behind the
+  // peer's.
+  Task<Result<>> request_acknowledgement_fence(NodeId peer);
 
   // Records that the disk is the one with which the node last ran. It may precede start().
   void trust_disk();

@@ -333,16 +333,17 @@ Task<Result<>> RangeRebuilder::fence_sources(const std::set<NodeId>& sources) {
   if (sources.empty()) co_return Result<>();
   const NodeId local_id = context_.get_metadata()->get_local_node_id();
   co_await context_.run_on_cores(
-      [&](const RecoveryCore& core) { return core.coordinator->fence_replica(local_id); });
+      [&](const RecoveryCore& core) { return core.coordinator->fence_acknowledgements(local_id); });
   std::vector<Task<Result<>>> fences;
   fences.reserve(sources.size());
-  for (const NodeId source : sources) fences.push_back(verifier_.request_fence(source));
+  for (const NodeId source : sources)
+    fences.push_back(verifier_.request_acknowledgement_fence(source));
   co_return co_await when_all_succeed(std::move(fences));
 }
 
 bool RangeRebuilder::needs_discard(const Loss& loss) const {
   return loss.is_damaged &&
-         context_.purge.get_state().has_fenced_range(loss.span.first, loss.span.last);
+         context_.purge.get_state().has_cutoff_in_range(loss.span.first, loss.span.last);
 }
 
 // A node records its loss before it asks, so of two that ask each other at the same time, at least

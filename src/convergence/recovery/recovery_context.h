@@ -114,7 +114,8 @@ class RecoveryContext {
   TableSpans missed_purge_rounds;
   // What each peer had lost, or not verified, at its last fence.
   std::map<NodeId, TableSpans> peer_losses;
-  // FenceResponse::delivery_exclusions by peer. They cannot grow while this node has a loss.
+  // AcknowledgementFenceResponse::delivery_exclusions by peer. They cannot grow while this node has
+  // a loss.
   std::map<NodeId, std::set<Exclusion>> peer_deliveries;
   // The witnesses or sources that did not answer their last fence.
   std::set<NodeId> unreachable_peers;

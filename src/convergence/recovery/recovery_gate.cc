@@ -52,7 +52,8 @@ bool RecoveryGate::can_serve_pulls(TableId table_id, Token first, Token last) co
     return false;
   }
   return !restrictions_.damaged.overlaps_span(table_id, {first, last}) ||
-         (purge_gate_.is_state_known() && !purge_gate_.get_state().has_fenced_range(first, last) &&
+         (purge_gate_.is_state_known() &&
+          !purge_gate_.get_state().has_cutoff_in_range(first, last) &&
           !restrictions_.missed_purge_rounds.overlaps_span(table_id, {first, last}));
 }
 

@@ -23,7 +23,7 @@ struct ObservationRequest {
   WIDECORE_FIELDS(cluster_id, epoch, last_position)
 };
 
-struct FenceResponse {
+struct AcknowledgementFenceResponse {
   // Stands for a record that release 0.3.0 sends.
   struct UnusedRecord {
     NodeId node = 0;
@@ -44,9 +44,9 @@ struct FenceResponse {
 
 // To a witness. It observes the sender, durably records its boot, and voids the sender's
 // acknowledgements of unfinished writes.
-struct FenceRequest {
+struct AcknowledgementFenceRequest {
   static constexpr rpc::Verb kVerb{113, rpc::Lane::control, SchedulingClass::system};
-  using Response = FenceResponse;
+  using Response = AcknowledgementFenceResponse;
 
   Uuid cluster_id;
   NodeId node = 0;
@@ -60,8 +60,8 @@ struct ReplayWaitResponse {
   WIDECORE_FIELDS(needs_pull, waivers)
 };
 
-// To a witness, after a FenceRequest. It completes when the witness has sent again the writes that
-// the sender may have acknowledged after it was last observed.
+// To a witness, after a AcknowledgementFenceRequest. It completes when the witness has sent again
+// the writes that the sender may have acknowledged after it was last observed.
 struct ReplayWaitRequest {
   static constexpr rpc::Verb kVerb{114, rpc::Lane::control, SchedulingClass::system};
   using Response = ReplayWaitResponse;
@@ -84,8 +84,9 @@ struct DeliveryWaitRequest {
   WIDECORE_FIELDS(cluster_id, peer, is_log_only)
 };
 
-// To a witness, after a FenceRequest, if the sender cannot reach `source`. The receiver waits for
-// the writes that `source` has logged for it, and then replays as for a ReplayWaitRequest.
+// To a witness, after a AcknowledgementFenceRequest, if the sender cannot reach `source`. The
+// receiver waits for the writes that `source` has logged for it, and then replays as for a
+// ReplayWaitRequest.
 struct RelayRequest {
   static constexpr rpc::Verb kVerb{122, rpc::Lane::control, SchedulingClass::system};
   using Response = ReplayWaitResponse;

@@ -140,7 +140,7 @@ struct RecoveryState {
   // `first_unchecked_sequences`.
   PurgeState missed_purge_state;
   // Set from the operator's end of a verification until a checked boot ends without a loss. An old
-  // disk then logs writes with its old confirmed time, so a purge fence may refuse their replay.
+  // disk then logs writes with its old confirmed time, so a purge cutoff may refuse their replay.
   bool may_have_backdated_writes = false;
   LogPositions unused_positions;  // Keeps the field order of format version 4.
   // Those of the present exclusions, and of the last one of each node that has resumed.

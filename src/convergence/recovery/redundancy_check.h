@@ -22,7 +22,7 @@ Task<Result<bool>> wait_for_delivery_to_sources(RecoveryContext& context, const 
                                                 std::span<const NodeId> sources);
 
 // Like wait_for_delivery_to_sources(), for a disk from before a purge round. It disregards the
-// records before Loss::first_unrepaired_sequence, and those that a purge fence refuses.
+// records before Loss::first_unrepaired_sequence, and those that a purge cutoff refuses.
 Task<Result<bool>> wait_for_delivery_since_rollback(RecoveryContext& context, const Loss& loss,
                                                     std::span<const NodeId> sources);
 

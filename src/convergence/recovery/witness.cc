@@ -17,7 +17,7 @@ constexpr Duration kSaveDelay = 5ms;
 // A peer does not wait longer for the save of its observation.
 constexpr Duration kSaveTimeout = 200ms;
 // Peers do not wait for a witness whose log takes longer to sync. The failure detector needs as
-// long for a frozen process, and a FenceRequest times out soon after.
+// long for a frozen process, and a AcknowledgementFenceRequest times out soon after.
 constexpr Duration kLogStallTimeout = 2500ms;
 constexpr Duration kFinalObservationTimeout = 300ms;
 constexpr Duration kReplayWaitTimeout = 1s;
@@ -46,9 +46,10 @@ std::map<Exclusion, Waiver> list_waivers(const RecoveryContext& context, NodeId 
 }  // namespace
 
 void Witness::register_startup_handler() {
-  context_.rpc.register_call_handler<FenceRequest>([this](rpc::Endpoint, FenceRequest request) {
-    return has_started_ ? handle_fence(request) : handle_startup_fence(request);
-  });
+  context_.rpc.register_call_handler<AcknowledgementFenceRequest>(
+      [this](rpc::Endpoint, AcknowledgementFenceRequest request) {
+        return has_started_ ? handle_acknowledgement_fence(request) : handle_startup_fence(request);
+      });
 }
 
 void Witness::start() {
@@ -269,13 +270,14 @@ Result<> Witness::check_log_progress() const {
                     to_seconds(kLogStallTimeout));
 }
 
-Task<> Witness::fence_peer(NodeId peer) {
+Task<> Witness::fence_peer_acknowledgements(NodeId peer) {
   co_await context_.run_on_cores(
-      [&](const RecoveryCore& core) { return core.coordinator->fence_replica(peer); });
+      [&](const RecoveryCore& core) { return core.coordinator->fence_acknowledgements(peer); });
 }
 
 // No data is exchanged with this node until the metadata has its core count.
-Task<Result<FenceResponse>> Witness::handle_startup_fence(FenceRequest request) {
+Task<Result<AcknowledgementFenceResponse>> Witness::handle_startup_fence(
+    AcknowledgementFenceRequest request) {
   const auto metadata = context_.get_metadata();
   if (!first_startup_fence_time_) first_startup_fence_time_ = get_monotonic_time();
   if (metadata == nullptr || metadata->get_local_node().core_count == get_core_count() ||
@@ -288,21 +290,23 @@ Task<Result<FenceResponse>> Witness::handle_startup_fence(FenceRequest request) 
 }
 
 // `peer` will not wait for this witness, but must still learn of a rollback.
-Task<Result<FenceResponse>> Witness::decline_fence(NodeId peer, Error reason) {
+Task<Result<AcknowledgementFenceResponse>> Witness::decline_fence(NodeId peer, Error reason) {
   CO_RETURN_IF_ERROR(co_await request_position(peer));
   co_return std::unexpected(std::move(reason));
 }
 
-Task<Result<FenceResponse>> Witness::handle_fence(FenceRequest request) {
+Task<Result<AcknowledgementFenceResponse>> Witness::handle_acknowledgement_fence(
+    AcknowledgementFenceRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
   if (const Result<> progress = check_log_progress(); !progress) {
     co_return co_await decline_fence(request.node, progress.error());
   }
   CO_RETURN_IF_ERROR(co_await observe_peer(request.node, co_await capture_cursors()));
-  co_await track_log_wait(fence_peer(request.node));
+  co_await track_log_wait(fence_peer_acknowledgements(request.node));
   DiskPosition position = co_await context_.capture_position();
-  FenceResponse response{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
-                         context_.state.losses, std::move(position)};
+  AcknowledgementFenceResponse response{context_.get_metadata()->get_epoch(),
+                                        context_.purge.get_state(), context_.state.losses,
+                                        std::move(position)};
   for (const auto& [exclusion, waiver] : context_.state.waivers) {
     if (waiver.delivered_sources.contains(request.node)) {
       response.delivery_exclusions.insert(exclusion);

@@ -68,17 +68,19 @@ class Witness {
   // Covers the records after PeerState::rewound_positions. The caller holds `observation_mutex`.
   Task<> rewind_cursors(NodeId peer);
 
-  Task<> fence_peer(NodeId peer);
+  Task<> fence_peer_acknowledgements(NodeId peer);
   // Runs `wait`, which completes after a sync of the commit logs.
   Task<> track_log_wait(Task<> wait);
   // Errors: replica_failure: a wait of track_log_wait() has lasted for too long.
   Result<> check_log_progress() const;
 
-  Task<Result<FenceResponse>> handle_startup_fence(FenceRequest request);
-  Task<Result<FenceResponse>> decline_fence(NodeId peer, Error reason);
+  Task<Result<AcknowledgementFenceResponse>> handle_startup_fence(
+      AcknowledgementFenceRequest request);
+  Task<Result<AcknowledgementFenceResponse>> decline_fence(NodeId peer, Error reason);
   Task<Result<ReplayWaitResponse>> handle_relay(RelayRequest request);
   Task<Result<WitnessReport>> handle_report(WitnessReportRequest request);
-  Task<Result<FenceResponse>> handle_fence(FenceRequest request);
+  Task<Result<AcknowledgementFenceResponse>> handle_acknowledgement_fence(
+      AcknowledgementFenceRequest request);
   Task<Result<ReplayWaitResponse>> handle_replay_wait(ReplayWaitRequest request);
   Task<Result<std::vector<Loss>>> handle_delivery_wait(DeliveryWaitRequest request);
   // Errors: not_ready: `deadline` has expired.

@@ -204,8 +204,8 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
     CO_RETURN_IF_ERROR(co_await confirm_schema(*tables.back(), options));
   }
   options.schema_epoch = MetadataEpoch();  // The batch now precedes any later schema change.
-  // A purge round that began before the table existed has not fenced its replicas, and may have
-  // purged tombstones that are newer than a batch which has waited for longer than the margin.
+  // A purge round that began before the table existed has set no cutoff on its replicas, and may
+  // have purged tombstones that are newer than a batch which has waited for longer than the margin.
   if (get_monotonic_time() >= options.deadline ||
       (int64_t{get_wall_seconds()} - options.creation_time) * 1s > purge_margin_) {
     co_return make_error(ErrorCode::timeout, "the batch timed out before it was stored");
@@ -254,7 +254,7 @@ Task<Result<>> BatchLog::delete_record(Record record) {
 bool BatchLog::has_round_passed(const convergence::RangePurgeState& state,
                                 WallSeconds creation_time, TableId log_table_id) const {
   const int64_t margin_seconds = std::chrono::ceil<std::chrono::seconds>(purge_margin_).count();
-  // A refused round may have left its fence, so the horizon must be that of a later one too.
+  // A refused round may have left its cutoff, so the horizon must be that of a later one too.
   return log_table_id < state.horizon.table_id_limit && creation_time < state.min_replay_time &&
          creation_time < state.horizon.time + margin_seconds;
 }
@@ -291,7 +291,7 @@ Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, const R
   for (size_t index = 0; index < tokens.size(); ++index) {
     const auto& [state, has_all_replicas] = ranges[index];
     if (has_round_passed(state, batch.creation_time, row.table_id)) co_return true;
-    // The round that has raised this fence may have raised the horizon of the other replicas.
+    // The round that has raised this cutoff may have raised the horizon of the other replicas.
     if (!has_all_replicas && state.min_replay_time > batch.creation_time) {
       is_obsolete = make_error(ErrorCode::unavailable,
                                "the replay of the batch of time {} needs the purge state of all "
@@ -321,7 +321,7 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
   if (status || status.error().code != ErrorCode::replica_failure) co_return status;
 
   // The batch may be from a slow clock, and precede a round that did not know its log. It has been
-  // checked against the timestamp floors of that round, so it may pass that fence.
+  // checked against the timestamp floors of that round, so it may pass that cutoff.
   CO_ASSIGN_OR_RETURN(const convergence::RangePurgeState state, co_await run_on_core(0, [&] {
                         return purge_->fetch_range_state(mutation.key.token);
                       }));
@@ -507,7 +507,8 @@ Task<> BatchLog::replay_periodically() {
   }
 }
 
-// A row that only one replica has may still be replayed, so every replica is fenced and then read.
+// A row that only one replica has may still be replayed, so every replica gets a cutoff and is
+// read.
 Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
   CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
   const auto metadata = cluster_.get_metadata();
@@ -522,7 +523,8 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
     }
     co_await yield_if_needed();
   }
-  CO_ASSIGN_OR_RETURN(time, co_await purge_->fence_writes(std::move(nodes), time, topology_epoch));
+  CO_ASSIGN_OR_RETURN(time,
+                      co_await purge_->raise_write_cutoff(std::move(nodes), time, topology_epoch));
   // A record that no settling has read may have appeared. After a topology change, the replicas
   // that know of its replay may no longer be probed.
   const std::pair changes(purge_->get_probe_change_count(), topology_epoch);
@@ -531,7 +533,7 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
   std::map<TableId, WallSeconds> settled_times;
   for (const auto& table : tables) {
     // Later rows are replayed too, because their coordinator's clock may be ahead. A new log is
-    // read whole, because it was not fenced against a slow clock, and so is one whose fence was
+    // read whole, because it had no cutoff against a slow clock, and so is one whose cutoff was
     // lowered.
     ByteBuffer ranges;
     const WallSeconds settled_time = settled_times_[table->table_id];

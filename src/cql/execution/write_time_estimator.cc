@@ -34,7 +34,8 @@ WriteTime WriteTimeEstimator::estimate_time(ArrivalInterval arrival,
                                             std::optional<Timestamp> client_timestamp,
                                             ClientClock& client) {
   pauses_.record_activity();
-  // In this order, a preemption between the two readings cannot date a write before its arrival.
+  // In this order, a preemption between the two readings cannot timestamp a write before its
+  // arrival.
   const MonotonicTime monotonic_now = get_monotonic_time();
   const int64_t now = clock_.read_time();
   const auto convert_time = [&](MonotonicTime time) {

@@ -10,14 +10,14 @@ namespace widecore::cql {
 
 // The bounds of the time at which a write was made, in Unix microseconds.
 struct WriteTime {
-  int64_t earliest = 0;  // Purge fences check this.
+  int64_t earliest = 0;  // Purge cutoffs check this.
   int64_t latest = 0;    // A TTL counts from this.
   // Orders list elements, and is the timestamp of a request without a client timestamp.
   Timestamp assigned_timestamp = kMissingTimestamp;
 };
 
-// Dates writes by their arrival. With the time of its execution, a write that has waited, such as
-// the first copy of a hedged one, would restart its TTL, pass purge fences, and beat later writes.
+// Timestamps writes by arrival. With the time of its execution, a write that has waited, such as
+// the first copy of a hedged one, would restart its TTL, pass purge cutoffs, and beat later writes.
 // Ownership: one core.
 class WriteTimeEstimator {
  public:

@@ -209,7 +209,7 @@ class BacklogSender {
     }
     write.metadata.is_own = false;
     write.metadata.stamp.is_replayed = true;
-    // A former replica does not learn the range's purge fences, so it cannot tell what is too old.
+    // A former replica does not learn the range's purge cutoffs, so it cannot tell what is too old.
     NodeList owners;
     if (const auto map = context_.directory.find_replica_map(write.mutation.key.table_id)) {
       std::ranges::copy(map->list_joint_replicas(write.mutation.key.token),
@@ -219,7 +219,7 @@ class BacklogSender {
       drop_writes(1, "this node no longer replicates them");
       return 0;
     }
-    // A receiver that lost its disk may not know the purge fence yet.
+    // A receiver that lost its disk may not know the purge cutoff yet.
     const Result<> admitted = context_.local_replica.get_purge_hooks().admit_mutation(
         write.mutation.key, write.metadata.stamp);
     if (!admitted) {

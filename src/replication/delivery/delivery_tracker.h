@@ -110,8 +110,8 @@ class DeliveryTracker {
   // Records that `peer` may lack data of `key` that no replay will deliver. Until
   // complete_partition_repair(), this has the effects of a mark with RepairCause::copied_range.
   void mark_partition(NodeId peer, const PartitionKey& key);
-  // Like mark_partition(), for a logged read repair or repair that a purge fence keeps from `peer`.
-  // As after a dropped write, no watermark passes it, so its other holders keep it pending.
+  // Like mark_partition(), for a logged read repair or repair that a purge cutoff keeps from
+  // `peer`. As after a dropped write, no watermark passes it, so its other holders keep it pending.
   void mark_refused_copy(NodeId peer, const PartitionKey& key);
   bool has_refused_copies(NodeId peer) const { return peers_with_refused_copies_.contains(peer); }
   // The value of a key is that of get_partition_mark_count() after it was last marked.

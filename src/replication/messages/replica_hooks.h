@@ -71,7 +71,7 @@ class PurgeHooks {
   bool may_lack_floors() const { return may_lack_floors_; }
   void set_may_lack_floors(bool may_lack_floors) { may_lack_floors_ = may_lack_floors; }
   // The latest creation time that the commit log may record for a client's write. A later one would
-  // let its replay pass the fence of a deletion that followed it.
+  // let its replay pass the cutoff of a deletion that followed it.
   virtual WallSeconds get_max_creation_time() const { return UINT32_MAX; }
   // Replicas may differ in tombstones and expired cells from before this time, so repair does not
   // write them back.

@@ -118,8 +118,8 @@ Task<Result<ReadResult>> MismatchResolver::resolve_answers(const PartitionRound&
       co_return std::unexpected(repaired.error());
     }
     // A replica that was counted may have lost its copy since.
-    const uint64_t fence_count = repairer_.write_rounds_.get_fence_count();
-    if (std::exchange(start_.fence_count, fence_count) == fence_count && repaired) {
+    const uint64_t fence_count = repairer_.write_rounds_.get_acknowledgement_fence_count();
+    if (std::exchange(start_.acknowledgement_fence_count, fence_count) == fence_count && repaired) {
       co_return std::move(attempt.reconciled);
     }
     CO_ASSIGN_OR_RETURN(results, co_await repeat_read(command_));
@@ -142,7 +142,7 @@ Task<Result<MismatchResolver::Attempt>> MismatchResolver::complete_short_read(
     const std::vector<const ReadResult*> versions = list_versions(attempt.results);
     co_await yield_if_needed();
     attempt.reconciled = reconcile_results(command_, command.slice, versions);
-    // A view may be older than `start_`, so a purge fence would not refuse a write of its rows.
+    // A view may be older than `start_`, so a purge cutoff would not refuse a write of its rows.
     attempt.is_whole_partition = options_.view == nullptr && !attempt.reconciled.has_more &&
                                  has_whole_partition(command_.slice, versions);
     if (!is_short_read(command_, attempt.reconciled)) co_return attempt;

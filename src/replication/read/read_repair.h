@@ -15,7 +15,7 @@ class ReadRepairer {
   // What a read must know from before its first round in order to repair.
   struct ReadStart {
     PurgeEpoch purge_epoch;
-    uint64_t fence_count = 0;
+    uint64_t acknowledgement_fence_count = 0;
   };
 
   ReadRepairer(cluster::ClusterService& cluster, ReplicaDirectory& directory,
@@ -31,7 +31,7 @@ class ReadRepairer {
         metrics_(metrics) {}
 
   ReadStart start_read(const PartitionKey& key) const {
-    return {local_replica_.get_purge_epoch(key), write_rounds_.get_fence_count()};
+    return {local_replica_.get_purge_epoch(key), write_rounds_.get_acknowledgement_fence_count()};
   }
   // `first_round` has decoded its answers. The errors are those of Coordinator::read().
   Task<Result<ReadResult>> resolve_mismatch(const PartitionRead& read, ReadStart start,

@@ -101,11 +101,12 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   WriteOutcome outcome = WriteOutcome::not_applied;
   int retry_count = 0;
   // A replica that acknowledged before a fence may have lost the write, so it is repeated.
-  for (std::optional<uint64_t> fence_count; fence_count != rounds_.get_fence_count();) {
+  for (std::optional<uint64_t> fence_count;
+       fence_count != rounds_.get_acknowledgement_fence_count();) {
     if (!store_.has_queue_space()) [[unlikely]] {
       co_await wait_for_local_log(retry_count > 0 || needs_local_replica(plan), options.deadline);
     }
-    fence_count = rounds_.get_fence_count();
+    fence_count = rounds_.get_acknowledgement_fence_count();
     const MonotonicTime start_time = get_cached_time();
     const MonotonicTime round_deadline =
         std::min(options.deadline, start_time + kMaxWriteRoundDuration);

@@ -134,9 +134,10 @@ class WriteRoundFactory {
 
   bool is_bulk_load_active() const { return write_throttle_.is_bulk_load_active(); }
 
-  // Counts the calls of Coordinator::fence_replica(). A request that sees it change starts again.
-  uint64_t get_fence_count() const { return fence_count_; }
-  void record_fence() { ++fence_count_; }
+  // Counts the calls of Coordinator::fence_acknowledgements(). A request that sees it change starts
+  // again.
+  uint64_t get_acknowledgement_fence_count() const { return acknowledgement_fence_count_; }
+  void record_acknowledgement_fence() { ++acknowledgement_fence_count_; }
 
  private:
   friend class WriteRound;
@@ -152,7 +153,7 @@ class WriteRoundFactory {
   Semaphore write_memory_;
   WriteThrottle write_throttle_;
   std::map<const Replica*, ResendQueue> resend_queues_;
-  uint64_t fence_count_ = 0;
+  uint64_t acknowledgement_fence_count_ = 0;
 };
 
 }  // namespace widecore::replication

@@ -27,7 +27,8 @@ enum class Readiness : uint8_t {
 void register_health_handler(Node& node);
 Task<HealthReport> assess_health(Node& node);
 // Returns text such as "is starting", unless the node answers for the ranges of `readiness`, its
-// clock may date writes, and its commit log has no I/O error. A node with a full disk is ready.
+// clock may timestamp writes, and its commit log has no I/O error. A node with a full disk is
+// ready.
 Task<std::optional<std::string>> find_unreadiness_reason(Node& node, Readiness readiness);
 
 }  // namespace widecore::server

@@ -88,7 +88,7 @@ std::string format_comparison(const Json& result) {
 
 Task<Result<Json>> reset_purge_fence(AdminCall& call) {
   CO_ASSIGN_OR_RETURN(const bool is_lowered,
-                      co_await call.node.get_services().purge->reset_fences());
+                      co_await call.node.get_services().purge->reset_cutoffs());
   co_return Json{{"lowered", is_lowered}};
 }
 

@@ -85,8 +85,8 @@ class WrongClockTest : public PurgeFixture {
     return run_on_node(
         node, [&](CoreServices&) { return server::make_confirm_clock_command().execute(call); });
   }
-  Result<bool> reset_fences() {
-    return run_on_node(0, [](CoreServices& services) { return services.purge->reset_fences(); });
+  Result<bool> reset_cutoffs() {
+    return run_on_node(0, [](CoreServices& services) { return services.purge->reset_cutoffs(); });
   }
   std::vector<std::string> list_problems(size_t node) {
     return run_on_node(node,
@@ -171,7 +171,7 @@ TEST_F(WrongClockTest, StoredHorizonFromFastClocksPurgesNothing) {
   ASSERT_OK(confirm_clock(0));
   simulation.run_for(1s);
   compact_all_nodes();
-  ASSERT_OK(reset_fences());
+  ASSERT_OK(reset_cutoffs());
   EXPECT_THAT(select_values("a"), ElementsAre("live"));
   EXPECT_THAT(list_problems(0), IsEmpty());
 }
@@ -350,7 +350,7 @@ TEST_F(WrongClockTest, CorrectedSlowStartKeepsPurgingAndTheSnapshotOfADroppedTab
 }
 
 TEST_F(WrongClockTest, ResetOfAFutureFenceAdmitsOnlyNewWrites) {
-  EXPECT_FALSE(reset_fences().value());
+  EXPECT_FALSE(reset_cutoffs().value());
   advance_clocks(40 * 24h);
   write_to_all(fmt::format("{} USING TIMESTAMP 1", kInsert));
   write_to_all("DELETE FROM t USING TIMESTAMP 2 WHERE k = 'a'");
@@ -362,7 +362,7 @@ TEST_F(WrongClockTest, ResetOfAFutureFenceAdmitsOnlyNewWrites) {
   EXPECT_THAT(list_problems(0), Contains(HasSubstr("reset-purge-fence")));
 
   const convergence::RangePurgeState old_state = get_range_state(0, "a");
-  EXPECT_TRUE(reset_fences().value());
+  EXPECT_TRUE(reset_cutoffs().value());
   EXPECT_FALSE(run_on_node(0, [&](CoreServices& services) {
     return services.purge_gate->admit_mutation({.token = compute_token("a")},
                                                {.is_replayed = true,
@@ -387,7 +387,7 @@ TEST_F(WrongClockTest, StepAfterAResetIsNotTrusted) {
     ASSERT_OK(run_round("a"));
     clock_offset = {};
     step_all_clocks(0s);
-    ASSERT_TRUE(reset_fences().value());
+    ASSERT_TRUE(reset_cutoffs().value());
     if (restarts) restart_nodes({0, 1, 2}, 0s);
     step_all_clocks(20 * 24h);
     ASSERT_OK(run_round("a"));
@@ -400,7 +400,7 @@ TEST_F(WrongClockTest, NodeThatCopiesNoRangeLearnsTheReset) {
   advance_clocks(40 * 24h);
   ASSERT_OK(run_round("a"));
   advance_clocks(-clock_offset);
-  EXPECT_TRUE(reset_fences().value());
+  EXPECT_TRUE(reset_cutoffs().value());
   write_to_all("DROP TABLE t");
   for (const size_t node : {2, 0}) {
     cluster.get_machine(node).kill_process();
@@ -507,7 +507,7 @@ TEST_F(WrongClockTest, StatusReportsAHoldFromFastClocks) {
       0, [&](CoreServices& services) { return services.purge->suspend_purging({table_id}); }));
   step_all_clocks(0s);
   EXPECT_THAT(list_problems(0), Contains(HasSubstr("purge hold is dated in the future")));
-  ASSERT_OK(reset_fences());
+  ASSERT_OK(reset_cutoffs());
   EXPECT_THAT(list_problems(0), IsEmpty());
 }
 
@@ -801,7 +801,7 @@ TEST(PurgeResetTest, LimitsTheStateOfAnOldDiskInEitherOrder) {
   old_state.raise_range_state(
       0, 9, {.epoch = PurgeEpoch(900), .min_replay_time = 900, .horizon = {800, TableId(1)}});
   convergence::PurgeState new_state(
-      {.epoch = PurgeEpoch(901), .max_horizon_time = 100, .max_fence_time = 200});
+      {.epoch = PurgeEpoch(901), .max_horizon_time = 100, .max_cutoff_time = 200});
   new_state.raise_min_write_time(300);
   convergence::PurgeState merged_state = old_state;
   merged_state.merge_from(new_state);

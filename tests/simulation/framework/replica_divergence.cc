@@ -213,7 +213,7 @@ class DivergenceSchedule {
 
   size_t draw_node() { return nodes_[random_.draw_below(nodes_.size())]; }
 
-  // A write that the stale node coordinates itself makes its reads classic, so there are few.
+  // A write that the stale node coordinates itself causes digest reads, so there are few.
   void start_writes() {
     const std::optional<int> count = draw_element<std::optional<int>>(random_, {1, 2, {}});
     run_burst({.write_fraction = 1, .request_count = count});

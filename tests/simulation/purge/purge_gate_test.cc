@@ -78,7 +78,7 @@ TEST(PurgeGateTest, AppliesEachFenceToItsKindOfMutation) {
                             {.epoch = PurgeEpoch(6),
                              .min_copy_epoch = PurgeEpoch(5),
                              .min_replay_time = 100,
-                             .fenced_table_id_limit = TableId(1)});
+                             .cutoff_table_id_limit = TableId(1)});
     convergence::PurgeGate gate;
     gate.install_state(state);
     const auto admits = [&](Token token, const MutationStamp& stamp) {

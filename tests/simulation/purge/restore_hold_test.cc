@@ -59,8 +59,8 @@ TEST_F(RestoreHoldTest, KnownIssueFastClocksExtendAHold) {
 }
 
 TEST_F(RestoreHoldTest, ResetLowersAHoldFromFastClocks) {
-  const auto reset_fences = [&] {
-    return run_on_node(0, [](auto& services) { return services.purge->reset_fences(); }).value();
+  const auto reset_cutoffs = [&] {
+    return run_on_node(0, [](auto& services) { return services.purge->reset_cutoffs(); }).value();
   };
   write_to_all("DELETE FROM t WHERE k = 'a'");
   for (const Duration clock_error : {72h, 0h}) {
@@ -68,13 +68,13 @@ TEST_F(RestoreHoldTest, ResetLowersAHoldFromFastClocks) {
     simulation.run_for(3s);
     hold_table();
   }
-  EXPECT_TRUE(reset_fences());
-  EXPECT_FALSE(reset_fences());
+  EXPECT_TRUE(reset_cutoffs());
+  EXPECT_FALSE(reset_cutoffs());
   expect_hold_of_one_day();
   // The reset does not limit a later hold.
   write_to_all("DELETE FROM t WHERE k = 'a'");
   hold_table();
-  EXPECT_FALSE(reset_fences());
+  EXPECT_FALSE(reset_cutoffs());
   expect_hold_of_one_day();
 }
 

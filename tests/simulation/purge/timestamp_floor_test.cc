@@ -297,7 +297,7 @@ TEST_F(TimestampFloorTest, ResetLowersAFloorThatFastClocksHaveRaised) {
   delete_partition(get_time());
   ASSERT_TRUE(try_purge());
   advance_clocks(-24h);
-  ASSERT_OK(run_on_node(0, [](CoreServices& services) { return services.purge->reset_fences(); }));
+  ASSERT_OK(run_on_node(0, [](CoreServices& services) { return services.purge->reset_cutoffs(); }));
   write_to_all(format_insert("a", get_time()));
   EXPECT_THAT(select_values("a"), ElementsAre("value"));
 }

@@ -773,7 +773,7 @@ TEST_P(OldDiskBacklogTest, ReplaysABacklogThatExceedsTheQuotaBeforeTheVerificati
 
 TEST_P(OldDiskBacklogTest, KeepsAWriteAfterTheCorrectionOfASlowClock) {
   resume_rebuild();
-  // The purge fence must exceed the confirmed time of `old_disk_` until the write.
+  // The purge cutoff must exceed the confirmed time of `old_disk_` until the write.
   simulation_.run_for(200s);
   ASSERT_OK(synchronize_ring(0));
   machines_[2]->cut_power();

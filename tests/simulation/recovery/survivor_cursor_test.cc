@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kWriteInterval = 300us;  // On each of three nodes: 10,000 writes/s.
 constexpr Duration kMaxStall = 100ms;
 
-// Reads of all partitions that were written after a cursor are classic, so the cursors between the
-// two healthy replicas must keep up with their logs, whatever happens to the third.
+// Reads of all partitions that were written after a cursor are digest reads, so the cursors between
+// the two healthy replicas must keep up with their logs, whatever happens to the third.
 class SurvivorCursorTest : public RepairFixture {
  protected:
   void SetUp() override {

@@ -94,7 +94,7 @@ TEST_F(HooksTest, FenceDiscardsAcknowledgementThatWasAlreadyCounted) {
   ASSERT_THAT(cluster.read_from_store(1, kKey), ElementsAre("value"));
   cluster.get_machine(1).kill_process();
   cluster.simulation.run_task(cluster.get_machine(0), [&] {
-    return get_coordinator(0).fence_replica(cluster.get_node_id(1));
+    return get_coordinator(0).fence_acknowledgements(cluster.get_node_id(1));
   });
   EXPECT_THAT(cluster.read_from_store(0, kKey), ElementsAre("value"));
   cluster.simulation.run_for(2s);
@@ -116,7 +116,8 @@ TEST_F(HooksTest, FenceOnEitherSideBesideAPausedReplicaFailsNoWrite) {
     cluster.simulation.run_for(10ms);
     EXPECT_FALSE(result.has_value());
     cluster.simulation.run_task(cluster.get_machine(fencing_node), [&] {
-      return get_coordinator(fencing_node).fence_replica(cluster.get_node_id(1 - fencing_node));
+      return get_coordinator(fencing_node)
+          .fence_acknowledgements(cluster.get_node_id(1 - fencing_node));
     });
     ASSERT_TRUE(cluster.simulation.run_until([&] { return result.has_value(); }, 2s));
     EXPECT_OK(result.value());
@@ -143,7 +144,7 @@ TEST(ForwardedFenceTest, RepeatedFencesBesideAPausedReplicaFailNoWrite) {
     cluster.simulation.run_for(50ms);
     for (const size_t index : {1, 2}) {
       cluster.simulation.run_task(cluster.get_machine(0), [&] {
-        return coordinator.fence_replica(cluster.get_node_id(index));
+        return coordinator.fence_acknowledgements(cluster.get_node_id(index));
       });
     }
   }

@@ -283,9 +283,9 @@ TEST_F(TrackedReadTest, PairComparesDataUntilRequestedRepairSucceeds) {
 
   checker.set_repair_function([](NodeId) -> Task<Result<>> { co_return {}; });
   cluster.simulation.run_for(5s);
-  const double classic_count = count_reads(0, "classic");
+  const double digest_read_count = count_reads(0, "classic");
   ASSERT_OK(cluster.read_rows(0, key));
-  EXPECT_EQ(count_reads(0, "classic"), classic_count);
+  EXPECT_EQ(count_reads(0, "classic"), digest_read_count);
 }
 
 TEST_F(TrackedReadTest, PausedPreferredReplicaDelaysFewReads) {
