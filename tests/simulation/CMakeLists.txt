@@ -12,18 +12,8 @@ add_test(NAME SimulationRefusals
 add_test(NAME SimulationLargePartitions
          COMMAND widecore_simulation --seeds 1-16 --jobs 2 --require-coverage
                  --only large_partition_copy)
-# Expected failures; see docs/known-issues.md. A change of the executions needs other seeds.
-function(expect_seed_failure seed message)
-  add_test(NAME SimulationKnownIssueSeed${seed} COMMAND widecore_simulation --seeds ${seed})
-  set_tests_properties(SimulationKnownIssueSeed${seed} PROPERTIES PASS_REGULAR_EXPRESSION ${message})
-endfunction()
-expect_seed_failure(25598 "a topology change is unfinished")
-expect_seed_failure(35123 "a topology change is unfinished")
-expect_seed_failure(61070 "failed: wrong read")
-expect_seed_failure(68412 "node3 exited with status 1")
-expect_seed_failure(70734 "node1 does not serve")
-expect_seed_failure(73366 "node2 serves no QUORUM request")
-expect_seed_failure(73652 "node2 does not serve")
+add_test(NAME SimulationKnownIssueSeed61070 COMMAND widecore_simulation --seeds 61070)
+set_tests_properties(SimulationKnownIssueSeed61070 PROPERTIES PASS_REGULAR_EXPRESSION "failed: wrong read")
 # COST starts them first. Otherwise they wait for two free slots until all other tests have ended.
 set_tests_properties(SimulationSeeds SimulationReplay SimulationRefusals SimulationLargePartitions
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 1000)
