@@ -60,6 +60,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 ## Clocks
 
 - [Three wrong clocks outvoted the majority](clocks/adjacent-clocks-outvote-majority.md)
+- [A tombstone was dated before the write that it covers](clocks/backdated-tombstones.md)
 - [A restart made any clock trusted](clocks/clock-trusted-after-restart.md)
 - [Corrected clocks lost their votes when their nodes stopped](clocks/corrected-clocks-lose-votes.md)
 - [A clock correction let a write keep a wrong timestamp](clocks/correction-validates-wrong-timestamp.md)

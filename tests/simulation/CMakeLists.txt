@@ -12,8 +12,6 @@ add_test(NAME SimulationRefusals
 add_test(NAME SimulationLargePartitions
          COMMAND widecore_simulation --seeds 1-16 --jobs 2 --require-coverage
                  --only large_partition_copy)
-add_test(NAME SimulationKnownIssueSeed61070 COMMAND widecore_simulation --seeds 61070)
-set_tests_properties(SimulationKnownIssueSeed61070 PROPERTIES PASS_REGULAR_EXPRESSION "failed: wrong read")
 # COST starts them first. Otherwise they wait for two free slots until all other tests have ended.
 set_tests_properties(SimulationSeeds SimulationReplay SimulationRefusals SimulationLargePartitions
                      PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 1000)

@@ -50,11 +50,16 @@ struct ClockEstimate {
   bool has_purge_time_reached(int64_t unix_time) const {
     return purge_offset && compute_unix_time(*purge_offset) >= unix_time;
   }
-  // The latest Unix time that no forward step of the clocks can have produced.
+  // The present on the median clock. No later write is accepted with a time over a margin before.
+  uint32_t get_majority_time() const {
+    return majority ? std::clamp<int64_t>(compute_unix_time(majority->max_offset), 0, UINT32_MAX)
+                    : UINT32_MAX;
+  }
+  // The latest Unix time that neither a fast clock nor a step of all clocks can have produced.
   uint32_t get_max_trusted_time() const {
     if (status == ClockStatus::starting) return UINT32_MAX;
     const int64_t time = purge_offset ? compute_unix_time(*purge_offset + margin) : 0;
-    return std::clamp<int64_t>(time, max_peer_purge_cutoff, UINT32_MAX);
+    return std::max<int64_t>(std::min<int64_t>(time, get_majority_time()), max_peer_purge_cutoff);
   }
 
   ClockStatus status = ClockStatus::starting;

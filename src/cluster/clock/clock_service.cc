@@ -102,6 +102,7 @@ Task<Result<>> ClockService::load_state() {
     // No clock has measured the downtime, so it does not count unless a peer has run meanwhile.
     estimator_.merge_purge_time(decode_purge_time(*record));
     saved_generation_ = record->generation;
+    co_await report_purge_time();
   } else if (record.error().code == ErrorCode::unsupported_version) {
     co_return std::unexpected(record.error());
   } else if (record.error().code != ErrorCode::not_found) {
@@ -361,6 +362,10 @@ Duration ClockService::get_min_purge_offset() const {
   return convert_to_offset(get_purge_cutoff_() * 1s + margin_);
 }
 
+Task<> ClockService::report_purge_time() {
+  if (const auto& time = estimator_.get_purge_time()) co_await purge_time_listener_(time->offset);
+}
+
 Task<> ClockService::publish_estimate() {
   // A pause of the process during one reading must not lower the purge time.
   const Duration offset = std::max(measure_wall_offset(), measure_wall_offset());
@@ -371,6 +376,7 @@ Task<> ClockService::publish_estimate() {
     last_time_without_lag_ = get_monotonic_time();
   }
   const uint64_t version = ++estimate_version_;
+  co_await report_purge_time();
   co_await run_on_all_cores([&] {
     ClockGate& gate = cluster_by_core_[get_core_id()]->get_clock_gate();
     // The messages of different scheduling classes can overtake each other.
@@ -384,6 +390,7 @@ Task<Result<>> ClockService::save_state() {
   const Semaphore::Permit lock = co_await save_mutex_.acquire();
   const auto record = estimator_.get_purge_time().transform(encode_purge_time);
   if (!record) co_return {};
+  co_await report_purge_time();
   CO_RETURN_IF_ERROR(co_await save_record_file(kStateFormat, state_path_, *record));
   saved_generation_ = record->generation;
   co_return {};

@@ -33,6 +33,10 @@ class ClockService {
   void set_purge_cutoff_function(std::function<WallSeconds()> get_purge_cutoff) {
     get_purge_cutoff_ = std::move(get_purge_cutoff);
   }
+  // `listener` gets the offset of each purge time, which is published or saved only afterwards.
+  void set_purge_time_listener(std::function<Task<>(Duration offset)> listener) {
+    purge_time_listener_ = std::move(listener);
+  }
   // If the file is absent or damaged, the node has no purge time until a peer or the operator
   // supplies one. Errors: unsupported_version.
   Task<Result<>> load_state();
@@ -82,6 +86,7 @@ class ClockService {
   Task<std::optional<ClockSample>> measure_peer(NodeId peer, bool announces_change);
 
   Duration get_min_purge_offset() const;
+  Task<> report_purge_time();
   Task<> publish_estimate();
   Task<Result<>> save_state();
   Task<> try_save_state();
@@ -91,6 +96,7 @@ class ClockService {
   const std::string state_path_;
   const Duration margin_;
   std::function<WallSeconds()> get_purge_cutoff_;
+  std::function<Task<>(Duration offset)> purge_time_listener_;
   ClockEstimator estimator_{margin_};
   uint64_t estimate_version_ = 0;
 

@@ -100,6 +100,10 @@ bool PurgeGate::has_future_hold(const PurgeState& state) const {
   return state.get_max_hold_time() > get_wall_seconds() + clock_estimate_->margin / 1s;
 }
 
+bool PurgeGate::has_future_backward_step(const PurgeState& state) const {
+  return state.get_backward_step_time() > get_wall_seconds() + 2 * clock_estimate_->margin / 1s;
+}
+
 const PurgeGate::Table* PurgeGate::find_table(TableId table_id) const {
   const auto table = std::ranges::lower_bound(tables_, table_id, {}, &Table::id);
   return table != tables_.end() && table->id == table_id ? &*table : nullptr;

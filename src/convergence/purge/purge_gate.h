@@ -52,6 +52,8 @@ class PurgeGate final : public replication::PurgeHooks {
   WallSeconds get_max_creation_time() const override;
   // Whether `state` has a hold that is dated more than the margin ahead of the local clock.
   bool has_future_hold(const PurgeState& state) const;
+  // Whether the clocks have stepped back by more than the margin, and have not yet made up for it.
+  bool has_future_backward_step(const PurgeState& state) const;
 
   // The PurgeBound::time of a partition, after the table's gc_grace_seconds. It is valid
   // on every replica, so a repair or a read may use the value of one node for all.

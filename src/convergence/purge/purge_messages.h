@@ -30,7 +30,8 @@ struct PurgeProbeResponse {
   uint64_t batch_replay_count = 0;
   // The latest that is old enough for a round which begins now. Release 0.3.0 has none.
   FloorInstallation floors{};
-  WIDECORE_FIELDS(process_id, wall_time, max_epoch, batch_replay_count, floors)
+  WallSeconds backward_step_time = 0;  // See PurgeState. Release 0.3.0 has none.
+  WIDECORE_FIELDS(process_id, wall_time, max_epoch, batch_replay_count, floors, backward_step_time)
 };
 
 struct PurgeProbeRequest {

@@ -165,6 +165,7 @@ PurgeService::PurgeService(rpc::RpcService& rpc, cluster::ClockService& clock,
       clock_(clock),
       first_writes_(list_stores(cores_)) {
   clock_.set_purge_cutoff_function([this] { return get_state().get_min_write_time(); });
+  clock_.set_purge_time_listener(std::bind_front(&PurgeService::record_backward_step, this));
 }
 
 Task<Result<>> PurgeService::load_state() {
@@ -261,8 +262,10 @@ Task<Result<>> PurgeService::complete_round(PurgeRound round) {
   // it above an epoch that only a lost disk had.
   RangePurgeState state{.epoch = PurgeEpoch(round.min_write_time)};
   CO_ASSIGN_OR_RETURN(const auto probes, co_await probe_replicas(round));
-  for (const auto& [node, probe] : probes)
+  for (const auto& [node, probe] : probes) {
     state.epoch = std::max(state.epoch, probe.max_epoch.get_next());
+    round.backward_step_time = std::max(round.backward_step_time, probe.backward_step_time);
+  }
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
   co_await sleep_for(std::min(kMaxCutoffDelay, options_.margin / 4));
@@ -292,6 +295,7 @@ Task<Result<>> PurgeService::raise_cutoff_and_horizon(const PurgeRound& round, P
                         .cutoff_table_id_limit = next_table_id};
   CO_RETURN_IF_ERROR(co_await raise_replicas(round, state));
 
+  if (round.min_replay_time < round.backward_step_time) co_return Result<>();
   // The second margin keeps a tombstone until every write that was concurrent with it is refused.
   state.horizon = {subtract_saturating(round.min_replay_time, options_.margin),
                    std::min(next_table_id, round.settled_table_id_limit)};
@@ -384,8 +388,9 @@ Task<Result<bool>> PurgeService::reset_cutoffs() {
   PurgeEpoch epoch;
   for (const NodeId node : nodes) {
     CO_ASSIGN_OR_RETURN(const PurgeState state, co_await fetch_state(node));
-    has_future_cutoff |=
-        state.get_min_write_time() > get_wall_seconds() || cores_[0].gate->has_future_hold(state);
+    has_future_cutoff |= state.get_min_write_time() > get_wall_seconds() ||
+                         cores_[0].gate->has_future_hold(state) ||
+                         cores_[0].gate->has_future_backward_step(state);
     epoch = std::max({epoch, state.get_reset().epoch, state.get_max_epoch(kMinToken, kMaxToken)});
   }
   const Timestamp max_floor = metadata->get_schema().timestamp_floors->get_max_floor();
@@ -485,11 +490,13 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
     co_return make_error(ErrorCode::conflict, "a topology change is in progress");
   }
   co_return PurgeProbeResponse{
-      process_id_, clock_.get_purge_seconds(),
+      process_id_,
+      clock_.get_purge_seconds(),
       cores_[0].gate->get_range_purge_epoch(request.first_token, request.last_token),
       batch_replay_count_,
       floors_.find_installation(subtract_saturating(clock_.get_purge_seconds(), options_.margin,
-                                                    kFloorConfirmationMarginCount))};
+                                                    kFloorConfirmationMarginCount)),
+      std::max(get_state().get_backward_step_time(), backward_steps_.get_backward_step_time())};
 }
 
 Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest request) {
@@ -634,6 +641,29 @@ Task<> PurgeService::merge_with_retries(PurgeState addition) {
   }
 }
 
+Task<> PurgeService::merge_or_defer(PurgeState addition) {
+  if (cores_[0].gate->is_state_known() && co_await merge_state(addition)) co_return;
+  spawn(merge_with_retries(std::move(addition)));
+}
+
+// A horizon relies on this: a write that precedes a tombstone was made at most one margin after the
+// tombstone's time. That is false across a backward step, for the writes from before it.
+Task<> PurgeService::record_backward_step(Duration purge_offset) {
+  const auto last = std::exchange(last_purge_offset_, {{purge_offset, get_state().get_reset()}});
+  if (last && purge_offset + cluster::ClockEstimator::kMaxPurgeTimeLead < last->first &&
+      get_metadata()->get_schema().next_table_id != Schema().next_table_id) {
+    // A later reset limits the time, because it refuses those writes by their epoch.
+    PurgeState step(last->second);
+    step.raise_backward_step_time(
+        cluster::ClockEstimate::compute_unix_time(last->first + options_.margin));
+    backward_steps_.merge_from(step);
+  }
+  backward_steps_.merge_from(PurgeState(get_state().get_reset()));
+  if (backward_steps_.get_backward_step_time() > get_state().get_backward_step_time()) {
+    co_await merge_or_defer(backward_steps_);
+  }
+}
+
 // A node that joined during the upgrade has the data of an earlier release without its state file.
 Task<> PurgeService::record_untracked_tables() {
   const bool is_final =
@@ -665,8 +695,7 @@ Task<Result<>> PurgeService::record_erasure() {
 Task<> PurgeService::record_permanent_losses(std::vector<PermanentLoss> losses) {
   PurgeState addition;
   for (const PermanentLoss& loss : losses) addition.add_permanent_loss(get_random()(), loss);
-  if (cores_[0].gate->is_state_known() && co_await merge_state(addition)) co_return;
-  spawn(merge_with_retries(std::move(addition)));
+  return merge_or_defer(std::move(addition));
 }
 
 // Every round that let this node purge a range was also stored by the range's other replicas.

@@ -40,6 +40,8 @@ struct PurgeRound {
   WallSeconds min_write_time = 0;
   // At most min_write_time. Every logged batch from before it was complete when the round began.
   WallSeconds min_replay_time = 0;
+  // The greatest PurgeState::get_backward_step_time() of a replica after the repair.
+  WallSeconds backward_step_time = 0;
   // No batch log from this table id on existed when the batches were settled.
   TableId settled_table_id_limit;
   // The answer of each replica of any keyspace. If its process restarts, the round fails.
@@ -155,6 +157,9 @@ class PurgeService {
   Task<Result<PurgeState>> fetch_state(NodeId node, PurgeStateRequest request = {});
   Task<Result<>> merge_state(PurgeState addition);
   Task<> merge_with_retries(PurgeState addition);
+  // While the state is damaged or cannot be saved, it returns and retries in the background.
+  Task<> merge_or_defer(PurgeState addition);
+  Task<> record_backward_step(Duration purge_offset);
   Task<> record_untracked_tables();
   Task<> recover_state();
   Task<> learn_reset();
@@ -171,6 +176,10 @@ class PurgeService {
   Semaphore state_mutex_{1};
   // What the callers that wait for the mutex will add. One save stores all of it.
   PurgeState queued_additions_;
+  // The last argument of record_backward_step(), and the reset that was in force then.
+  std::optional<std::pair<Duration, PurgeReset>> last_purge_offset_;
+  // The backward steps of this process, whether or not they are saved.
+  PurgeState backward_steps_;
   SettleFunction settle_batches_;
   Semaphore settle_mutex_{1};
   uint64_t settle_attempt_count_ = 0;

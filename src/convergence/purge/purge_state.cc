@@ -97,6 +97,10 @@ void PurgeState::raise_min_write_time(WallSeconds time) {
   min_write_time_ = std::max(min_write_time_, time);
 }
 
+void PurgeState::raise_backward_step_time(WallSeconds time) {
+  backward_step_time_ = std::max(backward_step_time_, time);
+}
+
 void PurgeState::raise_range_state(Token first, Token last, const RangePurgeState& state) {
   if (first > last) return;
   if (last != kMaxToken) ranges_.emplace(last + 1, get_range_state(last + 1));
@@ -131,6 +135,7 @@ void PurgeState::lower_first_write_time(TableId table_id, WallSeconds time) {
 void PurgeState::apply_reset(const PurgeReset& reset) {
   reset_ = reset;
   min_write_time_ = std::min(min_write_time_, reset.max_cutoff_time);
+  backward_step_time_ = std::min(backward_step_time_, reset.max_cutoff_time);
   for (auto& [first_token, state] : ranges_) {
     state.min_replay_time = std::min(state.min_replay_time, reset.max_cutoff_time);
     state.horizon.time = std::min(state.horizon.time, reset.max_horizon_time);
@@ -155,6 +160,7 @@ void PurgeState::merge_from(const PurgeState& other) {
   for (const auto& [id, loss] : other.permanent_losses_) add_permanent_loss(id, loss);
   has_erasure_ |= other.has_erasure_;
   raise_min_write_time(other.min_write_time_);
+  raise_backward_step_time(other.backward_step_time_);
   for (auto entry = other.ranges_.begin(); entry != other.ranges_.end(); ++entry) {
     const auto next = std::next(entry);
     raise_range_state(entry->first, next == other.ranges_.end() ? kMaxToken : next->first - 1,

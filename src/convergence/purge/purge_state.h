@@ -84,6 +84,9 @@ class PurgeState {
   const PurgeReset& get_reset() const { return reset_; }
   // Client writes made before this time are refused, for all tokens.
   WallSeconds get_min_write_time() const { return min_write_time_; }
+  // No write from before the last backward step of the purge time was made after this time. No
+  // round raises a horizon until its cutoff for replays is later.
+  WallSeconds get_backward_step_time() const { return backward_step_time_; }
   const RangePurgeState& get_range_state(Token token) const;
   // PurgeHorizon::get_table_horizon() of the token's range, or 0 while the table has a hold.
   WallSeconds get_purge_horizon(TableId table_id, Token token, WallSeconds gc_grace_seconds) const;
@@ -116,6 +119,7 @@ class PurgeState {
                                                       RangePredicate predicate) const;
 
   void raise_min_write_time(WallSeconds time);
+  void raise_backward_step_time(WallSeconds time);
   // Raises the state of the tokens from `first` through `last`.
   void raise_range_state(Token first, Token last, const RangePurgeState& state);
   // Starts a hold: nothing of the table is purged that could not be if it had died at `time`.
@@ -143,10 +147,11 @@ class PurgeState {
   bool has_erasure_ = false;                          // From format version 3 on.
   std::map<TableId, WallSeconds> first_write_times_;  // From format version 3 on.
   PermanentLosses permanent_losses_;                  // From format version 3 on.
+  WallSeconds backward_step_time_ = 0;                // From format version 4 on.
 
  public:
   WIDECORE_FIELDS(min_write_time_, ranges_, hold_times_, reset_, former_horizons_, has_erasure_,
-                  first_write_times_, permanent_losses_)
+                  first_write_times_, permanent_losses_, backward_step_time_)
 };
 
 }  // namespace widecore::convergence

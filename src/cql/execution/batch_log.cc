@@ -183,6 +183,12 @@ Task<Result<>> BatchLog::confirm_schema(const TableSchema& table,
 
 Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutation> mutations,
                                                      replication::RequestOptions options) {
+  // The time of a fast clock would let a replay pass the cutoff of a deletion that followed it.
+  // The replicas must still refuse one that is beyond the margin.
+  if (const cluster::ClockEstimate& clock = cluster_.get_clock_gate().get_estimate();
+      clock.is_current_time(options.creation_time)) {
+    options.creation_time = std::min(options.creation_time, clock.get_majority_time());
+  }
   StoredBatch batch{.creation_time = options.creation_time};
   if (options.consistency == ConsistencyLevel::local_one ||
       options.consistency == ConsistencyLevel::local_quorum) {

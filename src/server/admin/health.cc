@@ -163,6 +163,11 @@ Task<NodeHealth> assess_local_health(Node& node) {
                     "clocks, or if they are right, run reset-purge-fence",
                     lead));
     health.is_complete_replica = false;
+  } else if (purge_gate.has_future_backward_step(purge_gate.get_state())) {
+    health.problems.push_back(
+        fmt::format("purges nothing for {} s, because most clocks have stepped back; correct the "
+                    "clocks, or if they are right, run reset-purge-fence",
+                    purge_gate.get_state().get_backward_step_time() - get_wall_seconds()));
   } else if (purge_gate.has_future_hold(purge_gate.get_state())) {
     health.problems.emplace_back(
         "delays the purging of a restored table, because its purge hold is dated in the future; "

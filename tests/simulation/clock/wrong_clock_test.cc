@@ -150,6 +150,87 @@ TEST_F(WrongClockTest, BriefBackwardStepOfAllClocksLeavesNoLag) {
   }
 }
 
+// No round has raised a fence, so the cell is accepted although it expires before the older value
+// was written.
+class BackwardStepTest : public WrongClockTest {
+ protected:
+  void overwrite_with_backdated_cell(bool restarts) {
+    const Timestamp timestamp =
+        run_on_node(0, [](CoreServices&) { return get_wall_microseconds(); });
+    write_to_all(fmt::format("{} USING TIMESTAMP {}", kInsert, timestamp));
+    old_disk_ = cluster.get_machine(1).get_disk().take_snapshot();
+    clock_offset -= 1h;
+    if (restarts) restart_nodes({0, 1, 2}, 0s);
+    step_all_clocks(0s);
+    write_to_all(fmt::format("{} USING TTL 1 AND TIMESTAMP {}", kInsert, timestamp + 1));
+  }
+  void purge_after(Duration duration) {
+    for (size_t node = 0; node < kNodeCount; ++node) cluster.get_machine(node).pause_process();
+    simulation.run_for(duration);
+    for (size_t node = 0; node < kNodeCount; ++node) cluster.get_machine(node).resume_process();
+    simulation.run_for(1min);
+    ASSERT_OK(run_round("a"));
+    for (const size_t node : {0, 2, 0, 2}) compact_node(node);
+  }
+  // That disk replays the older value, which its peers have forgotten.
+  void restore_old_disk() {
+    simulation.run_for(1min);
+    restart_nodes({0, 2}, 0s);
+    cluster.get_machine(1).cut_power();
+    cluster.get_machine(1).get_disk().restore_snapshot(old_disk_);
+    start_nodes();
+    simulation.run_for(1min);
+  }
+
+  SimulatedDisk::Snapshot old_disk_;
+};
+
+TEST_F(BackwardStepTest, ReplayReturnsNoValueUnderABackdatedCell) {
+  overwrite_with_backdated_cell(/*restarts=*/false);
+  restart_nodes({0, 1, 2}, 0s);
+  purge_after(3 * kMargin);
+  restore_old_disk();
+  EXPECT_THAT(select_values("a", 0, ConsistencyLevel::all), IsEmpty());
+}
+
+TEST_F(BackwardStepTest, OppositeErrorsWithinTheMarginReturnNoValue) {
+  const Timestamp timestamp = run_on_node(0, [](CoreServices&) { return get_wall_microseconds(); });
+  const auto write_with_clock_error = [&](Duration error, std::string_view options) {
+    set_clock_error(0, error);
+    simulation.run_for(3s);
+    ASSERT_OK(
+        execute_query(0, fmt::format("{} USING {}", kInsert, options), ConsistencyLevel::all));
+  };
+  write_with_clock_error(kMargin - 10s, fmt::format("TIMESTAMP {}", timestamp));
+  old_disk_ = cluster.get_machine(1).get_disk().take_snapshot();
+  write_with_clock_error(10s - kMargin, fmt::format("TTL 1 AND TIMESTAMP {}", timestamp + 1));
+  set_clock_error(0, 0s);
+  purge_after(kMargin);
+  ASSERT_TRUE(is_purged(0, "a"));
+  restore_old_disk();
+  EXPECT_THAT(select_values("a", 0, ConsistencyLevel::all), IsEmpty());
+}
+
+TEST_F(BackwardStepTest, PurgingResumesWhenTheCutoffPassesTheStep) {
+  overwrite_with_backdated_cell(/*restarts=*/true);
+  purge_after(3 * kMargin);
+  EXPECT_FALSE(is_purged(0, "a"));
+  EXPECT_THAT(list_problems(0), Contains(HasSubstr("most clocks have stepped back")));
+  purge_after(1h);
+  EXPECT_TRUE(is_purged(0, "a"));
+  EXPECT_THAT(list_problems(0), IsEmpty());
+}
+
+TEST_F(BackwardStepTest, ResetEndsTheWait) {
+  overwrite_with_backdated_cell(/*restarts=*/false);
+  ASSERT_TRUE(reset_cutoffs().value());
+  EXPECT_THAT(list_problems(0), IsEmpty());
+  purge_after(3 * kMargin);
+  EXPECT_TRUE(is_purged(0, "a"));
+  restore_old_disk();
+  EXPECT_THAT(select_values("a", 0, ConsistencyLevel::all), IsEmpty());
+}
+
 TEST_F(WrongClockTest, PeersReplaceADamagedPurgeTime) {
   step_all_clocks(48h);
   damage_purge_time(1);
