@@ -47,11 +47,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has less than 15% free disk space; delete snapshots or add capacity."
       - alert: WidecoreRequestsShed
-        expr: sum by (instance, core) (rate(widecore_cql_shed_requests_total[1m])) > 0
+        expr: sum by (instance) (rate(widecore_cql_shed_requests_total[1m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Core {{ $labels.core }} of {{ $labels.instance }} is overloaded and rejects requests."
+          summary: "A core of {{ $labels.instance }} is overloaded and rejects requests."
       - alert: WidecoreDiskOverloaded
         expr: sum by (instance) (rate(widecore_replica_refused_misses_total[1m])) > 0
         for: 2m

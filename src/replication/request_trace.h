@@ -18,6 +18,7 @@ struct RequestTrace {
   static constexpr Duration kMinWait = 500us;
 
   TableId table_id;
+  bool is_scan = false;
   std::optional<Token> token;         // Of the last partition that was accessed by itself.
   Duration disk_wait{};               // For this node's storage.
   Duration peer_wait{};               // For other nodes, including their queues and disks.

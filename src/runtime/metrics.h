@@ -49,7 +49,4 @@ void register_metric_function(std::string_view name, std::string_view help,
 // Sums this core's series of `name` that have all of `labels`. A histogram gives its sample count.
 double get_metric_value(std::string_view name, const MetricLabels& labels = {});
 
-// Returns the metrics of all cores in the Prometheus text format, each with a `core` label.
-Task<std::string> collect_metrics();
-
 }  // namespace widecore

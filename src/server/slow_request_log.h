@@ -6,6 +6,7 @@
 #include "cql/session.h"
 #include "runtime/metrics.h"
 #include "runtime/socket_address.h"
+#include "server/monitoring/request_kind.h"
 
 namespace widecore::cluster {
 class ClusterService;
@@ -25,8 +26,9 @@ struct SlowRequest {
   const SocketAddress& client;
 };
 
-// Counts the slow reads and writes of one core by cause, and logs a bounded number of them. A line
-// has no key or value.
+// Counts the slow reads and writes of one core by cause, and logs a bounded number of each kind. It
+// does the same, with fewer lines, for late reads: those of given keys that are below the threshold
+// but miss a bid's budget. A line has no key or value.
 class SlowRequestLog {
  public:
   // A `threshold` of zero disables it.
@@ -34,7 +36,7 @@ class SlowRequestLog {
                  Duration threshold);
 
   void set_threshold(Duration threshold);
-  bool is_slow(Duration latency) const { return latency >= threshold_; }
+  bool is_slow(Duration latency) const { return latency >= min_threshold_; }
   void record_request(const SlowRequest& request);
   // Returns the warning that answers the tracing flag of `request`.
   std::string format_trace(const SlowRequest& request) const;
@@ -42,14 +44,20 @@ class SlowRequestLog {
  private:
   static constexpr std::array kCauseNames = {"queue", "disk", "peer", "other"};
 
+  struct Category {
+    std::array<Counter*, kCauseNames.size()> counters{};
+    MonotonicTime next_line_time;
+    uint64_t omitted_count = 0;
+  };
+
   std::string describe_request(const SlowRequest& request) const;
 
   const cluster::ClusterService& cluster_;
   cql::QueryProcessor& processor_;
   Duration threshold_{};
-  std::array<Counter*, kCauseNames.size()> counters_{};
-  MonotonicTime next_line_time_;
-  uint64_t omitted_count_ = 0;
+  Duration min_threshold_{};  // Includes that of late reads.
+  std::array<Category, std::to_underlying(RequestKind::other)> slow_requests_;
+  Category late_reads_;
 };
 
 }  // namespace widecore::server

@@ -371,12 +371,13 @@ void Store::Components::register_metrics() {
                 [this] { return cache.get_unused_bytes(); });
   register_size("widecore_cache_partitions", "Partitions in the row cache.",
                 [this] { return cache.get_partition_count(); });
+  register_size("widecore_log_bytes", "Disk space of the commit log.",
+                [this] { return log.get_disk_bytes(); });
+  if (get_core_id() != 0) return;  // All cores share the filesystem.
   register_size("widecore_disk_bytes", "Size of the data directory's filesystem.",
                 [this] { return disk_space.total_bytes; });
   register_size("widecore_disk_available_bytes", "Free space of the data directory's filesystem.",
                 [this] { return disk_space.available_bytes; });
-  register_size("widecore_log_bytes", "Disk space of the commit log.",
-                [this] { return log.get_disk_bytes(); });
 }
 
 Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {

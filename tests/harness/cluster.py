@@ -125,7 +125,8 @@ class Node:
 
     def sum_metric(self, name: str, **labels: str) -> float:
         """Sums the samples of the metric `name` that have all of `labels`; there must be one."""
-        with HTTP_OPENER.open(f"http://{self.address}:{HTTP_PORT}/metrics", timeout=30) as response:
+        url = f"http://{self.address}:{HTTP_PORT}/metrics?detail=cores"
+        with HTTP_OPENER.open(url, timeout=30) as response:
             text = response.read().decode()
         values = [
             sample.value

@@ -5,8 +5,9 @@ import re
 import signal
 import subprocess
 import time
+import urllib.error
 import urllib.parse
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +15,14 @@ import pytest
 from cassandra import ConsistencyLevel
 from cassandra.query import SimpleStatement
 
-from harness.cluster import HTTP_OPENER, HTTP_PORT, REPOSITORY_ROOT, LocalCluster, wait_until
+from harness.cluster import (
+    HTTP_OPENER,
+    HTTP_PORT,
+    REPOSITORY_ROOT,
+    ClusterOptions,
+    LocalCluster,
+    wait_until,
+)
 from harness.load import create_records_table, find_wrong_keys, write_records
 
 PROMETHEUS = REPOSITORY_ROOT / "build/prometheus/usr/bin/prometheus"
@@ -98,3 +106,44 @@ def test_slow_request_log_names_a_paused_peer(cluster: LocalCluster) -> None:
     wait_until(is_read_logged, "a read that waited for the peer is logged")
     assert coordinator.sum_metric("widecore_cql_slow_requests_total", cause="peer") >= 1
     assert "1234567890" not in coordinator.read_log()
+
+
+def test_reads_are_counted_by_kind(cluster: LocalCluster) -> None:
+    node = cluster.nodes[0]
+    session = create_records_table(cluster.open_session(node))
+    restrictions = {"read": "WHERE key = 1", "multi_read": "WHERE key IN (1, 2)", "scan": ""}
+
+    def count_reads() -> dict[str, float]:
+        name = "widecore_cql_request_latency_seconds_count"
+        return {kind: node.sum_metric(name, operation=kind) for kind in restrictions}
+
+    for kind, restriction in restrictions.items():
+        initial_counts = count_reads()
+        for _ in range(50):
+            session.execute(f"SELECT * FROM records {restriction}")
+        # The driver reads a few system tables meanwhile.
+        counts = count_reads()
+        assert [name for name in counts if counts[name] - initial_counts[name] >= 50] == [kind]
+
+
+def test_node_with_200_tables_has_under_5000_series(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=4))
+    session = cluster.open_session()
+    session.execute(
+        "CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}"
+    )
+    session.cluster.schema_metadata_enabled = False
+    for index in range(200):
+        session.execute(f"CREATE TABLE ks.t{index} (key int PRIMARY KEY)")
+        for key in range(4):
+            session.execute(f"INSERT INTO ks.t{index} (key) VALUES ({key})")
+    url = f"http://{cluster.nodes[0].address}:{HTTP_PORT}/metrics"
+    with HTTP_OPENER.open(url) as response:
+        samples = [line for line in response.read().decode().splitlines() if line[0] != "#"]
+    assert sum('table="ks.t199"' in sample for sample in samples) > 0
+    series_per_core = sum('core="0"' in sample for sample in samples)
+    assert len(samples) + (32 - 4) * series_per_core < 5000
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        HTTP_OPENER.open(f"{url}?detail=all")

@@ -136,7 +136,7 @@ def test_slow_log_names_the_statement_and_the_slowest_key(cluster: LocalCluster)
     keys = [slow_key, *list_keys(coordinator.address)]
     select = session.prepare("SELECT * FROM t WHERE p IN ? LIMIT 987654")
     pattern = (
-        rf"slow read: .* token={tokens[slow_key]} partitions={len(keys)} .*"
+        rf"slow multi_read: .* token={tokens[slow_key]} partitions={len(keys)} .*"
         r" statement=SELECT \* FROM t WHERE p IN \? LIMIT \?\n"
     )
 

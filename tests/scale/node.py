@@ -224,7 +224,7 @@ class ScaleNode:
 def fetch_metrics(address: str, port: int) -> dict[str, float]:
     """Returns the sum of each metric's samples, or nothing if the node does not answer."""
     metrics: dict[str, float] = {}
-    url = f"http://{address}:{port}/metrics"
+    url = f"http://{address}:{port}/metrics?detail=cores"
     with suppress(OSError), HTTP_OPENER.open(url, timeout=5) as response:
         for name, value in re.findall(r"^(\w+)\S* (\S+)$", response.read().decode(), re.M):
             metrics[name] = metrics.get(name, 0) + float(value)

@@ -19,7 +19,7 @@ Metrics = defaultdict[str, float]
 
 
 def fetch_metrics(node: Node, timeout_s: float = 30) -> Metrics:
-    url = f"http://{node.address}:{HTTP_PORT}/metrics"
+    url = f"http://{node.address}:{HTTP_PORT}/metrics?detail=cores"
     with HTTP_OPENER.open(url, timeout=timeout_s) as response:
         text = response.read().decode()
     metrics: Metrics = defaultdict(float)

@@ -123,6 +123,7 @@ Task<Result<ReadResult>> PageReader::read_with_legacy_key(
 Task<Result<ScanResult>> PageReader::scan_partitions(const ScanCommand& scan_command) {
   if (system_table_) return make_ready_task(system_table_->scan_partitions(scan_command));
   response_.trace.table_id = scan_command.table_id;
+  response_.trace.is_scan = true;
   options_.trace = nullptr;  // A scan runs on several cores at once.
   return select_.services.coordinator.scan(*select_.replica_map, scan_command, options_);
 }

@@ -19,6 +19,9 @@ struct MetricFamily {
   std::map<MetricLabels, Series> series;
 };
 
+// A histogram gives its sample count.
+double read_series_value(const MetricFamily::Series& series);
+
 using MetricRegistry = std::map<std::string, MetricFamily, std::less<>>;
 
 }  // namespace widecore

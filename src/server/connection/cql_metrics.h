@@ -1,20 +1,22 @@
 #pragma once
 
 #include "runtime/metrics.h"
+#include "server/monitoring/request_kind.h"
 
 namespace widecore::server {
 
 // The metrics of one core's CQL requests.
 struct CqlMetrics {
-  static Histogram& register_latency_histogram(std::string operation) {
-    return register_histogram("widecore_cql_request_latency_seconds",
+  CqlMetrics() {
+    for (size_t kind = 0; kind < latencies.size(); ++kind) {
+      latencies[kind] =
+          &register_histogram("widecore_cql_request_latency_seconds",
                               "Time from the arrival of a CQL request to its response.",
-                              {{"operation", std::move(operation)}});
+                              {{"operation", std::string(kRequestKindNames[kind])}});
+    }
   }
 
-  Histogram& read_latency = register_latency_histogram("read");
-  Histogram& write_latency = register_latency_histogram("write");
-  Histogram& other_latency = register_latency_histogram("other");
+  std::array<Histogram*, kRequestKindNames.size()> latencies{};  // By RequestKind.
   Counter& shed_requests = register_counter("widecore_cql_shed_requests_total",
                                             "Requests rejected because of their queueing delay.");
   Counter& requeued_reads = register_counter(

@@ -295,22 +295,18 @@ void RequestExecutor::requeue_request(std::unique_ptr<RequestState> state) {
 }
 
 void RequestExecutor::record_latency(const RequestState& state, const Result<>& result) {
-  const OperationKind operation = state.response.error_context.operation;
-  const CqlMetrics& metrics = services_.metrics;
-  Histogram& histogram = operation == OperationKind::read           ? metrics.read_latency
-                         : operation <= OperationKind::logged_batch ? metrics.write_latency
-                                                                    : metrics.other_latency;
+  const RequestKind kind = get_request_kind(state.response);
   const MonotonicTime now = get_monotonic_time();
   // `socket_arrival` covers the time in a backlogged socket, and the earlier turns in the queue.
   const MonotonicTime arrival_time =
       std::min(state.request->arrival_time, state.request->socket_arrival.latest);
   const Duration latency = now - arrival_time;
-  histogram.record_value(to_microseconds(latency));
+  services_.metrics.latencies[std::to_underlying(kind)]->record_value(to_microseconds(latency));
   ++request_count_;
   if (const TableId table_id = state.response.trace.table_id;
-      table_id != TableId() && operation <= OperationKind::logged_batch) {
-    services_.options.table_metrics->record_request(table_id, operation != OperationKind::read,
-                                                    latency, !result);
+      table_id != TableId() && kind != RequestKind::other) {
+    services_.options.table_metrics->record_request(table_id, kind == RequestKind::write, latency,
+                                                    !result);
   }
   if (services_.slow_requests.is_slow(latency)) [[unlikely]] {
     services_.slow_requests.record_request({state.start_time - arrival_time, now - state.start_time,

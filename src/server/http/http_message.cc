@@ -113,7 +113,10 @@ Task<Result<HttpMessage>> read_http_request(Socket& socket, MonotonicTime deadli
   }
   HttpMessage& message = state.message;
   message.method = http_method_str(static_cast<http_method>(parser.method));
-  message.path = message.path.substr(0, message.path.find('?'));
+  if (const size_t separator = message.path.find('?'); separator != std::string::npos) {
+    message.query = message.path.substr(separator + 1);
+    message.path.resize(separator);
+  }
   co_return std::move(message);
 }
 

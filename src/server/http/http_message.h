@@ -18,7 +18,8 @@ constexpr std::string_view kAdminPathPrefix = "/admin/";
 
 struct HttpMessage {
   std::string method;
-  std::string path;                            // Without its query.
+  std::string path;  // Without its query.
+  std::string query;
   std::map<std::string, std::string> headers;  // With lower-case names.
   std::string body;
 

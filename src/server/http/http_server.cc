@@ -8,7 +8,7 @@
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "runtime/cross_core.h"
-#include "runtime/metrics.h"
+#include "runtime/metrics_export.h"
 #include "security/connection_limiter.h"
 #include "server/admin/admin_command.h"
 #include "server/admin/health.h"
@@ -156,7 +156,14 @@ Task<HttpResponse> answer_monitoring_request(Node& node, const HttpMessage& requ
     co_return make_text_response(405, request.path + " needs the method GET or HEAD");
   }
   if (request.path == "/metrics") {
-    co_return HttpResponse{200, co_await collect_metrics(),
+    MetricDetail detail = MetricDetail::node;
+    for (const auto part : std::views::split(request.query, '&')) {
+      const std::string_view parameter(part.begin(), part.end());
+      if (!parameter.starts_with("detail=")) continue;
+      if (parameter != "detail=cores") co_return make_text_response(400, "expected detail=cores");
+      detail = MetricDetail::cores;
+    }
+    co_return HttpResponse{200, co_await collect_metrics(detail),
                            "text/plain; version=0.0.4; charset=utf-8"};
   }
   if (request.path == "/health") {

@@ -8,7 +8,7 @@
 namespace widecore::server {
 namespace {
 
-// A table takes 20 KB of memory and 53 lines of each scrape.
+// A table takes 20 KB of memory and 19 lines of each scrape.
 constexpr size_t kMaxTableCount = 200;
 constexpr Duration kRefreshInterval = 2s;
 

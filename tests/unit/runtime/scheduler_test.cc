@@ -5,6 +5,7 @@
 #include "backend_test.h"
 #include "runtime/cross_core.h"
 #include "runtime/metrics.h"
+#include "runtime/metrics_export.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/synchronization.h"
 
@@ -238,7 +239,7 @@ TEST_P(SchedulerTest, MetricsOfAllCoresAreCollectedAndEscaped) {
     EXPECT_EQ(get_metric_value("test_depth"), -2);
     EXPECT_EQ(get_metric_value("test_depth", {{"kind", "y"}}), 2);
 
-    const std::string text = co_await collect_metrics();
+    const std::string text = co_await collect_metrics(MetricDetail::cores);
     EXPECT_THAT(text, HasSubstr(R"(# TYPE test_total counter
 test_total{core="0",table="a\"b\\\n"} 1
 test_total{core="1",table="a\"b\\\n"} 2
@@ -247,6 +248,29 @@ test_total{core="1",table="a\"b\\\n"} 2
 test_seconds_bucket{core="0",le="0.0015"} 1)"));
     EXPECT_THAT(text, HasSubstr(R"(test_seconds_sum{core="0"} 0.0012)"));
     EXPECT_THAT(text, HasSubstr(R"(test_ratio{core="0"} 0.5)"));
+  });
+}
+
+TEST_P(SchedulerTest, MetricsOfANodeCombineItsCores) {
+  run_test([]() -> Task<> {
+    co_await run_on_all_cores([] {
+      const int number = get_core_id() + 1;
+      register_counter("test_total", "Help.", {{"table", "a"}}).increment(number);
+      register_gauge("test_bytes", "Help.").set_value(number);
+      register_gauge("test_ratio", "Help.").set_value(number);
+      register_counter("widecore_core_test_total", "Help.").increment(number);
+      register_histogram("test_seconds", "Help.").record_value(number * 1200);
+    });
+    const size_t count = get_core_count();
+    const size_t sum = count * (count + 1) / 2;
+    const std::string text = co_await collect_metrics(MetricDetail::node);
+    EXPECT_THAT(text, HasSubstr(fmt::format("\ntest_total{{table=\"a\"}} {}\n", sum)));
+    EXPECT_THAT(text, HasSubstr(fmt::format("\ntest_bytes {}\n", sum)));
+    EXPECT_THAT(text, HasSubstr(fmt::format("\ntest_ratio {}\n", count)));
+    EXPECT_THAT(text, HasSubstr("\nwidecore_core_test_total{core=\"1\"} 2\n"));
+    EXPECT_THAT(text, HasSubstr("\ntest_seconds_bucket{le=\"0.002\"} 1\n"
+                                "test_seconds_bucket{le=\"0.003\"} 2\n"));
+    EXPECT_THAT(text, HasSubstr(fmt::format("\ntest_seconds_count {}\n", count)));
   });
 }
 

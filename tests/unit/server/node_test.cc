@@ -284,8 +284,9 @@ TEST_F(NodeTest, RequestLatencyIncludesTheWaitForAdmission) {
     for (int count = 0; count < kRequestCount; ++count)
       CO_ASSERT_TRUE(co_await read_result(socket));
   });
-  const uint64_t max_latency_us = simulation_.run_task(
-      *machines_[0], [] { return CqlMetrics::register_latency_histogram("read").get_max(); });
+  const uint64_t max_latency_us = simulation_.run_task(*machines_[0], [] {
+    return CqlMetrics().latencies[std::to_underlying(RequestKind::read)]->get_max();
+  });
   EXPECT_GE(max_latency_us, to_microseconds(1s));
 }
 
@@ -945,6 +946,35 @@ TEST_F(NodeTest, SlowRequestsAreAttributedToTheDiskOrAPeer) {
     execute_statement("INSERT INTO ks.t (k) VALUES (6)");
   }
   EXPECT_EQ(count_slow_requests("peer"), initial_peer_count + 24);
+}
+
+TEST_F(NodeTest, ReadsOfKeysBelowTheSlowThresholdCountAsLate) {
+  start_nodes(2);
+  const auto count_late_reads = [&] {
+    return simulation_.run_task(*machines_[0], [] {
+      return get_metric_value("widecore_cql_late_reads_total", {{"cause", "peer"}});
+    });
+  };
+  const auto execute_statements = [&] {
+    run_client([&]() -> Task<> {
+      Socket socket = co_await open_connection();
+      for (const std::string_view text :
+           {"INSERT INTO ks.t (k) VALUES (1)", "SELECT * FROM ks.t WHERE k = 1",
+            "SELECT * FROM ks.t WHERE k IN (1, 2)", "SELECT * FROM ks.t LIMIT 1"}) {
+        EXPECT_TRUE(co_await execute_query(socket, text));
+      }
+    });
+  };
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+  });
+  simulation_.run_for(5s);
+  execute_statements();
+  const double initial_count = count_late_reads();
+  simulation_.set_link_delay(*machines_[1], *machines_[0], 3ms);
+  execute_statements();
+  EXPECT_EQ(count_late_reads(), initial_count + 2);
 }
 
 TEST_F(NodeTest, StatusNamesAPeerWhoseClockIsWrong) {
