@@ -121,7 +121,7 @@ void DiskChecker::compare_position(const std::optional<DiskPosition>& witnessed,
   if (!witnessed) return;
   if (!context_.state.includes_position(*witnessed)) {
     context_.witness_epoch = std::max(context_.witness_epoch, epoch);
-    context_.state.mark_boot_recovered(witnessed->boot_id);
+    context_.state.record_missing_position(*witnessed);
     if (!context_.has_total_loss()) {
       context_.add_total_loss(false,
                               fmt::format("{} has seen a later state of its disk", witness_name));

@@ -53,7 +53,8 @@ bool RecoveryState::includes_position(const DiskPosition& witnessed) const {
     return true;
   }
   const auto boot = std::ranges::find(boots, witnessed.boot_id, &DiskPosition::boot_id);
-  return boot != boots.end() && gain_count >= witnessed.gain_count &&
+  return boot != boots.end() && boot->boot_number >= witnessed.boot_number &&
+         gain_count >= witnessed.gain_count &&
          has_reached_positions(boot->log_positions, witnessed.log_positions);
 }
 
@@ -64,8 +65,9 @@ void RecoveryState::cover_earlier_boots(const DiskPosition& witnessed) {
   total_loss_boot_number = boot.boot_number;
 }
 
-void RecoveryState::mark_boot_recovered(uint64_t boot_id) {
-  recovered_boot_ids.push_back(boot_id);
+void RecoveryState::record_missing_position(const DiskPosition& witnessed) {
+  ++boots.back().boot_number;
+  recovered_boot_ids.push_back(witnessed.boot_id);
   if (recovered_boot_ids.size() > kMaxBootCount) recovered_boot_ids.pop_front();
 }
 

@@ -35,8 +35,9 @@ struct ObservationRun {
 
 // A point in the history of a node's disk.
 struct DiskPosition {
-  uint64_t boot_id = 0;      // Random, and new for each process.
-  uint64_t boot_number = 0;  // Counts the processes of this node, from 1, also over disk losses.
+  uint64_t boot_id = 0;  // Random, and new for each process.
+  // Starts at 1. It rises with each process, also over disk losses, and when a witness reveals one.
+  uint64_t boot_number = 0;
   LogPositions log_positions;
   uint64_t gain_count = 0;   // See RecoveryState::gain_count.
   uint64_t pause_count = 0;  // Counts the times that the process stopped observing its peers.
@@ -161,7 +162,9 @@ struct RecoveryState {
   // Whether `run` of `peer` has been observing since this state of
   // the disk. Any other witness may have missed a later state.
   bool has_active_witness(NodeId peer, ObservationRun run) const;
-  void mark_boot_recovered(uint64_t boot_id);
+  // Call if includes_position() is false, and record a total loss. The witness then replaces
+  // `witnessed` by a position of the present boot, which no earlier copy of the disk includes.
+  void record_missing_position(const DiskPosition& witnessed);
   // Call if the present boot has recorded a total loss. A witness whose own disk is rolled back may
   // later report any boot up to `witnessed`, which must not count as another loss.
   void cover_earlier_boots(const DiskPosition& witnessed);
