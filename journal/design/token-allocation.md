@@ -60,6 +60,63 @@ after 11 s at 3,000 operations/s per core, and started with an empty disk 12 s l
 One grouping was cheapest, but the cores were under half busy, so these runs cannot show what 50% more reads do near the limit.
 Two remain the default: they halve that load and rebuild 1.8 times as fast. Three gain little more.
 
+## Forming groups at any node count
+
+**Problem.** A ring of 40 nodes was formed as one of 42 with two vacant nodes. The next nodes on the ring stood in for them, so a node had
+up to 18 peers instead of 4, and the fullest was the first replica of 1.24 times its share.
+
+A new ring can have any groups of any sizes, so it needs no vacancies. Two closed forms cover the usual clusters:
+
+- **Three racks.** The nodes of each rack divide one interval equally, and each piece between two boundaries is a group. A node of a
+  rack of 14 overlaps two nodes of each rack of 13. Each further grouping rotates the equal racks by one node, in opposite
+  directions, and so adds only two peers. With equal racks this is the earlier layout.
+- **Other rack counts.** The nodes lie on a circle, sorted by rack, and the groups are all rotations of triples whose distances are
+  near a third of it. For 40 nodes these are (13, 13, 14) and (12, 14, 14). Symmetry makes ownership equal, and three distances give six peers.
+
+| Formed with 7 to 50 nodes in 1, 2, 3, 4, 5 or 10 racks | Before, at 40 nodes | Now, at the worst size |
+|---|---|---|
+| Greatest number of peers | 18 | 6 |
+| Fullest node over its rack's mean, at 1 and 3 replicas | 1.24, 1.05 | 1.00, 1.00 |
+| Tokens of a node | 30 | Up to 36 |
+
+The number of a group's ranges follows its size. Equal numbers were rejected by calculation: the ranges would be a third as large, and a later
+group, which can only split ranges, could not get its share. A group with fewer ranges than usual is thereby recognized as fractional, so
+the tokens remain the only state, and older releases place them correctly.
+
+**Costs.** Forty nodes used to become complete, with four peers, after two joins. Now they keep six peers, and the first join starts
+new groups, which six joins complete. The tokens do not say which vacancies one decommissioned node has left, so its successor takes
+those that add the fewest peers, up to a node's share. After one decommission that restored the old tokens in every case tried. After two
+in one rack, with two joins, the emptiest node had 0.83 of the mean in the worst case, and one node had 12 peers.
+
+## Why one join needs more peers
+
+The goal was at most six peers after any join too, with ownership within 10% of the rack's mean. With fixed tokens that is impossible.
+
+Take three racks of m nodes in complete groups, and add one node. It needs 0.9 of its rack's new mean. An old node has (m + 1) / m of that mean and must keep 0.9,
+so the new node must take ranges from at least 9m / (m + 10) nodes: six at m = 14, and nine in a large cluster. Each such range keeps its two
+other replicas, which become peers of the new node. Those nodes are in two groups each, and form one long cycle, so ranges from d groups bring at least d + 1 peers.
+That is 7 peers at 42 nodes, and 10 in a large cluster. Joining with less data is no way out, since later tokens can only take ranges from a node.
+
+That bound ignores the next joins, which fill the vacancies of the same ranges. They take their data from those few peers,
+which then fall far below the mean. Two ways of using fewer donor groups were measured. Clusters in three racks were formed with
+6, 12, 20, 40, 42 and 120 nodes, and grew by 48 single joins. Ownership is the extremes at three replicas, after each sixth join.
+
+| Donor groups of a new group | Greatest number of peers, from 24 nodes | Ownership |
+|---|---|---|
+| Any (kept) | 60 | 0.90 to 1.10 |
+| A cost of 0.02 for each | 52 | 0.90 to 1.15 |
+| A cost of 0.05 | 34 | 0.87 to 1.13 |
+| A cost of 0.1 | 22 | 0.85 to 1.15 |
+| At most 7 | 28 | 0.88 to 1.13 |
+| At most 5 | 20 | 0.82 to 1.18 |
+| At most 4 | 16 | 0.83 to 1.19 |
+
+The guess was that five donors, each giving a tenth of its data, would stay within the limit. Every variant left it, and none came near six peers.
+The extra peers end with the sixth join, and mostly affect the new nodes, whereas an imbalance stays. So growth is unchanged.
+
+Moving the tokens of old nodes would meet both goals, and was not built. Data would have to flow along the few links between groups, so nearly every
+node would give up a range in each join. A transition cannot suspend such a node, so any dead node would block the join. gocql also never updates a known host's tokens.
+
 ## Independent tokens
 
 **Problem.** With few tokens per node, ownership must stay within 10% of the mean at every size up to 1,000

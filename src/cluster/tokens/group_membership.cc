@@ -9,16 +9,8 @@ namespace {
 constexpr size_t kMaxLookahead = 12;
 constexpr size_t kMaxSearchStepCount = 20'000;
 
-size_t count_vacancies(const ReplicaGroup& group) {
-  return std::ranges::count(group, std::optional<NodeId>());
-}
-
 bool has_member(const ReplicaGroup& group, NodeId node) {
   return std::ranges::find(group, std::optional(node)) != group.end();
-}
-
-void fill_vacancy(ReplicaGroup& group, NodeId node) {
-  *std::ranges::find(group, std::optional<NodeId>()) = node;
 }
 
 // Whether `node` can fill a vacancy of `candidate`, given its memberships in `groups`.
@@ -100,36 +92,15 @@ std::vector<ReplicaGroup> plan_memberships(std::vector<ReplicaGroup> incomplete_
   return groups;
 }
 
-// Forms the first groups. The nodes fill three columns rack by rack, and each grouping shifts the
-// columns against each other by one more row. The vacancies are those of at most two nodes.
-std::optional<std::vector<ReplicaGroup>> partition_nodes(std::span<const NodeId> node_ids,
-                                                         const RackAssignment& racks,
-                                                         uint32_t grouping_count) {
-  const size_t row_count = (node_ids.size() + kGroupSize - 1) / kGroupSize;
-  if (row_count < std::max(grouping_count, kGroupSize)) return std::nullopt;
-  std::vector<std::optional<NodeId>> cells(node_ids.begin(), node_ids.end());
-  std::ranges::sort(cells, {}, [&](std::optional<NodeId> id) {
-    const uint32_t rack_index = racks.rack_indexes[*id];
-    return std::tuple(-int64_t{racks.rack_sizes[rack_index]}, rack_index, id);
-  });
-  // The last columns, which have the smallest racks, get one vacancy each, far from each other.
-  if (cells.size() % kGroupSize == 1) cells.emplace(cells.begin() + row_count);
-  if (cells.size() % kGroupSize == 2) cells.emplace(cells.end() - row_count / 2);
-  std::vector<ReplicaGroup> groups;
-  for (size_t shift = 0; shift < grouping_count; ++shift) {
-    for (size_t row = 0; row < row_count; ++row) {
-      ReplicaGroup& group = groups.emplace_back();
-      for (size_t column = 0; column < kGroupSize; ++column) {
-        group[column] =
-            cells[column * row_count + (row + column * (row_count - shift)) % row_count];
-      }
-      if (!racks.has_enough_racks(group)) return std::nullopt;
-    }
-  }
-  return groups;
+}  // namespace
+
+size_t count_vacancies(const ReplicaGroup& group) {
+  return std::ranges::count(group, std::optional<NodeId>());
 }
 
-}  // namespace
+void fill_vacancy(ReplicaGroup& group, NodeId node) {
+  *std::ranges::find(group, std::optional<NodeId>()) = node;
+}
 
 bool RackAssignment::has_enough_racks(const ReplicaGroup& group) const {
   ReplicaSelector selector(kGroupSize, kGroupSize, rack_sizes.size());
@@ -139,12 +110,9 @@ bool RackAssignment::has_enough_racks(const ReplicaGroup& group) const {
   return selector.get_replicas().size() + count_vacancies(group) == kGroupSize;
 }
 
-void add_group_members(std::vector<ReplicaGroup>& groups, std::span<const NodeId> node_ids,
-                       const RackAssignment& racks, uint32_t grouping_count) {
-  if (groups.empty()) {
-    groups = partition_nodes(node_ids, racks, grouping_count).value_or(groups);
-    if (!groups.empty()) return;
-  }
+void add_group_members(GroupLayout& layout, std::span<const NodeId> node_ids,
+                       const RackAssignment& racks) {
+  std::vector<ReplicaGroup>& groups = layout.groups;
   // Later nodes are expected to join the smallest rack.
   RackAssignment expected_racks = racks;
   std::vector<NodeId> joiners(node_ids.begin(), node_ids.end());
@@ -157,7 +125,9 @@ void add_group_members(std::vector<ReplicaGroup>& groups, std::span<const NodeId
   for (size_t joiner_index = 0; joiner_index < node_ids.size(); ++joiner_index) {
     std::vector<size_t> ids;
     for (size_t id = 0; id < groups.size(); ++id) {
-      if (count_vacancies(groups[id]) % kGroupSize != 0) ids.push_back(id);
+      if (count_vacancies(groups[id]) % kGroupSize != 0 && !layout.is_fractional(id)) {
+        ids.push_back(id);
+      }
     }
     std::ranges::sort(ids, {},
                       [&](size_t id) { return std::pair(count_vacancies(groups[id]), id); });
@@ -165,7 +135,7 @@ void add_group_members(std::vector<ReplicaGroup>& groups, std::span<const NodeId
     std::ranges::transform(ids, planned_groups.begin(), [&](size_t id) { return groups[id]; });
     planned_groups =
         plan_memberships(std::move(planned_groups), std::span(joiners).subspan(joiner_index),
-                         expected_racks, grouping_count);
+                         expected_racks, layout.grouping_count);
     for (size_t index = 0; index < planned_groups.size(); ++index) {
       if (index < ids.size()) {
         groups[ids[index]] = planned_groups[index];

@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "model/group_tokens.h"
+#include "cluster/tokens/group_layout.h"
 
 namespace widecore::cluster {
 
@@ -16,9 +16,12 @@ struct RackAssignment {
   bool has_enough_racks(const ReplicaGroup& group) const;
 };
 
-// Makes each of `node_ids` a member of `grouping_count` groups that have no other member in common.
-// It fills vacancies of `groups` and appends new ones.
-void add_group_members(std::vector<ReplicaGroup>& groups, std::span<const NodeId> node_ids,
-                       const RackAssignment& racks, uint32_t grouping_count);
+size_t count_vacancies(const ReplicaGroup& group);
+void fill_vacancy(ReplicaGroup& group, NodeId node);
+
+// Makes each of `node_ids` a member of `layout.grouping_count` whole groups that have no other
+// member in common. It fills vacancies, and appends new groups without ranges.
+void add_group_members(GroupLayout& layout, std::span<const NodeId> node_ids,
+                       const RackAssignment& racks);
 
 }  // namespace widecore::cluster

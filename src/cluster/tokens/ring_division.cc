@@ -1,6 +1,7 @@
 #include "cluster/tokens/ring_division.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/random.h"
@@ -21,16 +22,44 @@ constexpr size_t kMaxSwapCount = 20'000;
 // Bounds the time for racks of very different sizes.
 constexpr size_t kMaxWalkLength = 8;
 
-// The ring consists of rounds, in which each group has one range of the same size and permutation.
-// This class orders each round, by swaps that lower the sum of the squared loads.
+struct PlannedRange {
+  uint32_t group_id;
+  uint32_t permutation_index;
+  double size;  // Relative to the mean range of a whole group.
+};
+
+// Unless all groups are whole, each has fewer ranges than a whole one: see is_fractional().
+std::vector<uint32_t> choose_range_counts(std::span<const WeightedGroup> groups,
+                                          uint32_t whole_range_count) {
+  const bool are_whole =
+      std::ranges::all_of(groups, [](const WeightedGroup& group) { return group.weight == 1; });
+  const int64_t max_class_count = whole_range_count / kGroupSize - (are_whole ? 0 : 1);
+  std::vector<uint32_t> counts;
+  for (const WeightedGroup& group : groups) {
+    const int64_t class_count = std::lround(group.weight * whole_range_count / kGroupSize);
+    counts.push_back(kGroupSize * std::clamp<int64_t>(class_count, 1, max_class_count));
+  }
+  return counts;
+}
+
+// From 0.5 to 1.5 times the mean of the group, since a later group must split a range above the
+// mean.
+double get_relative_size(uint32_t range_index, uint32_t range_count) {
+  const uint32_t size_class = range_index / kGroupSize;
+  const uint32_t max_size_class = range_count / kGroupSize - 1;
+  return max_size_class == 0 ? 1 : 0.5 + static_cast<double>(size_class) / max_size_class;
+}
+
+// The ring consists of rounds, in which each group has at most one range, with the same
+// permutation. This class orders each round, by swaps that lower the sum of the squared loads.
 class RoundOptimizer {
  public:
-  RoundOptimizer(std::span<const ReplicaGroup> groups, std::span<const uint32_t> rack_indexes,
-                 uint32_t round_count)
-      : groups_(groups), rack_indexes_(rack_indexes), round_count_(round_count) {
+  RoundOptimizer(const GroupLayout& layout, std::span<const WeightedGroup> weighted_groups,
+                 std::span<const uint32_t> rack_indexes)
+      : groups_(layout.groups), rack_indexes_(rack_indexes) {
     std::set<NodeId> nodes;
     std::set<uint32_t> racks;
-    for (const ReplicaGroup& group : groups) {
+    for (const ReplicaGroup& group : groups_) {
       for (const std::optional<NodeId>& member : group) {
         if (!member) continue;
         nodes.insert(*member);
@@ -41,35 +70,33 @@ class RoundOptimizer {
     rack_count_ = racks.size();
     for (std::vector<double>& loads : loads_) loads.resize(rack_indexes.size());
     successor_loads_.resize(rack_indexes.size());
-    for (uint32_t round = 0; round < round_count; ++round) {
-      for (uint32_t id = 0; id < groups.size(); ++id) order_.push_back(id);
-      std::ranges::shuffle(std::span(order_).last(groups.size()), random_);
+    const uint32_t whole_range_count = get_whole_range_count(layout.grouping_count);
+    for (uint32_t round = 0; round < std::ranges::max(layout.range_counts); ++round) {
+      for (uint32_t id = 0; id < groups_.size(); ++id) {
+        const uint32_t range_count = layout.range_counts[id];
+        if (round >= range_count) continue;
+        const double mean_size = weighted_groups[id].weight * whole_range_count / range_count;
+        order_.push_back({id, static_cast<uint32_t>(round % kPermutations.size()),
+                          mean_size * get_relative_size(round, range_count)});
+      }
+      std::ranges::shuffle(std::span(order_).subspan(round_starts_.back()), random_);
+      round_starts_.push_back(order_.size());
     }
     walk_lengths_.resize(order_.size());
     for (size_t index = 0; index < order_.size(); ++index) add_loads(index, 1);
   }
 
-  // Returns the group id of each range.
-  std::vector<uint32_t> order_groups() {
+  std::vector<PlannedRange> order_ranges() {
     const size_t swap_count =
         std::clamp(kSwapsPerRange * order_.size(), kMinSwapCount, kMaxSwapCount);
     for (size_t count = 0; count < swap_count; ++count) {
-      const size_t round_start = random_.draw_below(round_count_) * groups_.size();
-      const size_t first_index = round_start + random_.draw_below(groups_.size());
-      const size_t second_index = round_start + random_.draw_below(groups_.size());
+      const size_t round = random_.draw_below(round_starts_.size() - 1);
+      const size_t round_size = round_starts_[round + 1] - round_starts_[round];
+      const size_t first_index = round_starts_[round] + random_.draw_below(round_size);
+      const size_t second_index = round_starts_[round] + random_.draw_below(round_size);
       if (swap_ranges(first_index, second_index) > 0) swap_ranges(first_index, second_index);
     }
     return order_;
-  }
-
-  // From 0.5 to 1.5 times the mean, since a later group must split a range above the mean.
-  double get_relative_size(size_t index) const {
-    const uint32_t size_class = index / groups_.size() / kGroupSize;
-    const uint32_t max_size_class = round_count_ / kGroupSize - 1;
-    return 0.5 + static_cast<double>(size_class) / max_size_class;
-  }
-  uint32_t get_permutation_index(size_t index) const {
-    return index / groups_.size() % kPermutations.size();
   }
 
  private:
@@ -78,8 +105,8 @@ class RoundOptimizer {
                          std::optional<NodeId> excluded_node = {}) const {
     size_t length = 0;
     for (; length < kMaxWalkLength && !selector.is_complete(); ++length) {
-      for (const uint32_t member_index : kPermutations[get_permutation_index(index)]) {
-        const std::optional<NodeId> member = groups_[order_[index]][member_index];
+      for (const uint32_t member_index : kPermutations[order_[index].permutation_index]) {
+        const std::optional<NodeId> member = groups_[order_[index].group_id][member_index];
         if (member && member != excluded_node && !selector.is_complete()) {
           selector.offer_node(*member, rack_indexes_[*member]);
         }
@@ -91,7 +118,7 @@ class RoundOptimizer {
 
   // Adds the range `index` to the loads, times `sign`. Returns the growth of the cost.
   double add_loads(size_t index, double sign) {
-    const double size = sign * get_relative_size(index);
+    const double size = sign * order_[index].size;
     double growth = 0;
     const auto add_load = [&](double& load, double weight) {
       growth += weight * size * (2 * load + size);
@@ -106,7 +133,7 @@ class RoundOptimizer {
         add_load(loads_[factor_index][node], static_cast<double>(kGroupSize) / factor);
       }
     }
-    for (const std::optional<NodeId>& member : groups_[order_[index]]) {
+    for (const std::optional<NodeId>& member : groups_[order_[index].group_id]) {
       if (!member) continue;
       ReplicaSelector selector(kGroupSize, node_count_ - 1, rack_count_);
       length = std::max(length, select_replicas(index, selector, member));
@@ -135,11 +162,11 @@ class RoundOptimizer {
 
   const std::span<const ReplicaGroup> groups_;
   const std::span<const uint32_t> rack_indexes_;
-  const uint32_t round_count_;
   uint32_t node_count_ = 0;
   uint32_t rack_count_ = 0;
   Random random_{0};
-  std::vector<uint32_t> order_;
+  std::vector<PlannedRange> order_;
+  std::vector<size_t> round_starts_ = {0};  // Indexes in `order_`, followed by its size.
   std::vector<uint8_t> walk_lengths_;
   std::array<std::vector<double>, kReplicationFactors.size()> loads_;  // By NodeId.
   // By NodeId: what each other node gains when that one leaves.
@@ -148,23 +175,27 @@ class RoundOptimizer {
 
 }  // namespace
 
-std::vector<GroupRange> divide_ring(std::span<const ReplicaGroup> groups,
-                                    std::span<const uint32_t> rack_indexes, uint32_t range_count,
-                                    std::set<uint64_t>& used_positions) {
-  RoundOptimizer optimizer(groups, rack_indexes, range_count);
-  const std::vector<uint32_t> order = optimizer.order_groups();
-  const double mean_size = 0x1p64 / static_cast<double>(order.size());
+GroupLayout divide_ring(std::span<const WeightedGroup> groups,
+                        std::span<const uint32_t> rack_indexes, uint32_t grouping_count,
+                        std::set<uint64_t>& used_positions) {
+  const uint32_t whole_range_count = get_whole_range_count(grouping_count);
+  GroupLayout layout{.grouping_count = grouping_count,
+                     .range_counts = choose_range_counts(groups, whole_range_count)};
+  double total_size = 0;
+  for (const WeightedGroup& group : groups) {
+    layout.groups.push_back(group.members);
+    total_size += group.weight * whole_range_count;
+  }
   // Staggers the datacenters by the golden ratio.
   uint64_t end = (used_positions.size() + 1) * 0x9e3779b97f4a7c15;
-  std::vector<GroupRange> ranges;
-  for (size_t index = 0; index < order.size(); ++index) {
-    end += static_cast<uint64_t>(mean_size * optimizer.get_relative_size(index));
+  for (const PlannedRange& range : RoundOptimizer(layout, groups, rack_indexes).order_ranges()) {
+    end += static_cast<uint64_t>(0x1p64 / total_size * range.size);
     const uint64_t position = find_unused_position(end, used_positions);
     used_positions.insert(position);
-    ranges.push_back({position, order[index], optimizer.get_permutation_index(index)});
+    layout.ranges.push_back({position, range.group_id, range.permutation_index});
   }
-  std::ranges::sort(ranges, {}, &GroupRange::position);
-  return ranges;
+  std::ranges::sort(layout.ranges, {}, &GroupRange::position);
+  return layout;
 }
 
 }  // namespace widecore::cluster

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 
 #include "cluster/tokens/split_cost.h"
 
@@ -36,18 +37,34 @@ struct ReplicaList {
   bool has_reached_insertion = false;
 };
 
+// Gives each vacancy an index of its own, after those of the nodes. The members of the new group
+// count as vacancies, so that each gets an equal share of it.
+std::vector<MemberIndexes> index_members(std::span<const ReplicaGroup> groups) {
+  uint32_t vacancy_index = 0;
+  for (const ReplicaGroup& group : groups) {
+    vacancy_index = std::max<uint32_t>(vacancy_index, std::ranges::max(group).value_or(0) + 1);
+  }
+  std::vector<MemberIndexes> indexes(groups.size());
+  for (size_t id = 0; id < groups.size(); ++id) {
+    for (uint32_t index = 0; index < kGroupSize; ++index) {
+      const std::optional<NodeId> member = groups[id][index];
+      indexes[id][index] = member && id + 1 != groups.size() ? *member : vacancy_index++;
+    }
+  }
+  return indexes;
+}
+
 // Places each range of a new group where it minimizes the weighted sum of the squared loads.
 class GroupAllocator {
  public:
-  GroupAllocator(std::vector<GroupRange>& ranges, std::span<const MemberIndexes> groups,
-                 uint32_t group_id, const std::set<uint64_t>& used_positions)
-      : ranges_(ranges), groups_(groups), group_id_(group_id), used_positions_(used_positions) {
-    std::vector<uint8_t> is_counted(groups.size());
-    count_group(group_id);
-    for (const GroupRange& range : ranges_) {
-      if (std::exchange(is_counted[range.group_id], 1) == 0) count_group(range.group_id);
-    }
-    loads_.resize(group_counts_.size());
+  GroupAllocator(GroupLayout& layout, const std::set<uint64_t>& used_positions)
+      : layout_(layout),
+        ranges_(layout.ranges),
+        group_id_(layout.range_counts.size()),
+        groups_(index_members(std::span(layout.groups).first(group_id_ + 1))),
+        used_positions_(used_positions) {
+    compute_shares();
+    loads_.resize(shares_.size());
     for (size_t index = 0; index < ranges_.size(); ++index) {
       const ReplicaList replicas = list_replicas(index, {}, 0);
       for (size_t rank = 0; rank < replicas.count; ++rank) {
@@ -73,23 +90,26 @@ class GroupAllocator {
   }
 
  private:
-  void count_group(uint32_t group_id) {
-    for (const uint32_t node : groups_[group_id]) {
-      group_counts_.resize(std::max<size_t>(group_counts_.size(), node + 1));
-      ++group_counts_[node];
+  void compute_shares() {
+    const double whole_range_count = get_whole_range_count(layout_.grouping_count);
+    for (uint32_t id = 0; id <= group_id_; ++id) {
+      const double share = id == group_id_ ? 1 : layout_.range_counts[id] / whole_range_count;
+      for (size_t index = 0; index < kGroupSize; ++index) {
+        const uint32_t node = groups_[id][index];
+        shares_.resize(std::max<size_t>(shares_.size(), node + 1));
+        // The range counts of fractional groups are rounded, but their sum is a node's share.
+        const bool has_full_share = layout_.is_fractional(id) && layout_.groups[id][index];
+        shares_[node] = has_full_share ? layout_.grouping_count : shares_[node] + share;
+      }
     }
-    ++total_group_count_;
+    total_share_ = std::accumulate(shares_.begin(), shares_.end(), 0.0);
   }
 
   static void add_load(Loads& loads, size_t rank, double size) {
     for (size_t index = rank; index < kMaxReplicaCount; ++index) loads[index] += size;
   }
 
-  double get_size(size_t index) const {
-    if (ranges_.size() == 1) return 1;
-    const uint64_t start = ranges_[index == 0 ? ranges_.size() - 1 : index - 1].position;
-    return static_cast<double>(ranges_[index].position - start) * 0x1p-64;
-  }
+  double get_size(size_t index) const { return layout_.get_range_size(index); }
 
   // Walks the ring from `index`, with a range of the new group before ranges_[insertion_index].
   ReplicaList list_replicas(size_t index, std::optional<size_t> insertion_index,
@@ -146,11 +166,10 @@ class GroupAllocator {
     }
   }
 
-  // The weight of a squared load, such that the cost is least when loads follow the group counts.
+  // The weight of a squared load, such that the cost is least when loads follow the shares.
   double get_weight(uint32_t node, size_t factor_index) const {
-    const double group_load =
-        static_cast<double>(factor_index + 1) / (kGroupSize * total_group_count_);
-    return kFactorWeights[factor_index] / (group_load * group_load * group_counts_[node]);
+    const double group_load = static_cast<double>(factor_index + 1) / total_share_;
+    return kFactorWeights[factor_index] / (group_load * group_load * shares_[node]);
   }
 
   // `completed_fraction` is the fraction of its ranges that the group has with this one. Dividing
@@ -173,7 +192,7 @@ class GroupAllocator {
   void append_candidates(std::vector<size_t>& indexes) const {
     std::vector<std::array<double, kGroupSize>> gains(loads_.size());  // By node and offset.
     for (uint32_t node = 0; node < loads_.size(); ++node) {
-      if (group_counts_[node] == 0) continue;
+      if (shares_[node] == 0) continue;
       double gain = 0;
       for (size_t factor = kMaxReplicaCount; factor-- > 0;) {
         gain += get_weight(node, factor) * loads_[node][factor];
@@ -237,42 +256,25 @@ class GroupAllocator {
     return std::ranges::lower_bound(ranges_, position, {}, &GroupRange::position);
   }
 
-  std::vector<GroupRange>& ranges_;
-  const std::span<const MemberIndexes> groups_;
+  const GroupLayout& layout_;
+  std::vector<GroupRange>& ranges_;  // Those of `layout_`.
   const uint32_t group_id_;
+  const std::vector<MemberIndexes> groups_;
   const std::set<uint64_t>& used_positions_;
-  std::vector<uint32_t> group_counts_;  // By node.
-  std::vector<Loads> loads_;            // By node.
-  uint32_t total_group_count_ = 0;
+  std::vector<double> shares_;  // By node: its expected ownership, in whole groups.
+  std::vector<Loads> loads_;    // By node.
+  double total_share_ = 0;
   double mean_size_ = 0;  // Of a range, once the group has all of its own.
 };
 
-// Gives each vacancy an index of its own, after those of the nodes. The members of the new group
-// count as vacancies, so that each gets an equal share of it.
-std::vector<MemberIndexes> index_members(std::span<const ReplicaGroup> groups) {
-  uint32_t vacancy_index = 0;
-  for (const ReplicaGroup& group : groups) {
-    vacancy_index = std::max<uint32_t>(vacancy_index, std::ranges::max(group).value_or(0) + 1);
-  }
-  std::vector<MemberIndexes> indexes(groups.size());
-  for (size_t id = 0; id < groups.size(); ++id) {
-    for (uint32_t index = 0; index < kGroupSize; ++index) {
-      const std::optional<NodeId> member = groups[id][index];
-      indexes[id][index] = member && id + 1 != groups.size() ? *member : vacancy_index++;
-    }
-  }
-  return indexes;
-}
-
 }  // namespace
 
-void insert_group_ranges(std::vector<GroupRange>& ranges, std::span<const ReplicaGroup> groups,
-                         uint32_t range_count, std::set<uint64_t>& used_positions) {
-  const std::vector<MemberIndexes> members = index_members(groups);
+void insert_group_ranges(GroupLayout& layout, std::set<uint64_t>& used_positions) {
+  const uint32_t range_count = get_whole_range_count(layout.grouping_count);
   const std::vector<uint64_t> positions =
-      GroupAllocator(ranges, members, groups.size() - 1, used_positions)
-          .choose_positions(range_count);
+      GroupAllocator(layout, used_positions).choose_positions(range_count);
   used_positions.insert(positions.begin(), positions.end());
+  layout.range_counts.push_back(range_count);
 }
 
 }  // namespace widecore::cluster

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <span>
-#include <vector>
+#include <set>
 
-#include "model/group_tokens.h"
+#include "cluster/tokens/group_layout.h"
 
 namespace widecore::cluster {
 
-// Inserts `range_count` ranges of the last of `groups` into `ranges`, which is sorted and not
-// empty. They minimize the imbalance of ownership at 1 to 5 replicas once all vacancies are filled.
-// Their positions are added to `used_positions`, which they avoid.
-void insert_group_ranges(std::vector<GroupRange>& ranges, std::span<const ReplicaGroup> groups,
-                         uint32_t range_count, std::set<uint64_t>& used_positions);
+// Inserts the ranges of the first group of `layout` that has none yet. They minimize the imbalance
+// of ownership at 1 to 5 replicas once all vacancies are filled. Their positions are added to
+// `used_positions`, which they avoid.
+void insert_group_ranges(GroupLayout& layout, std::set<uint64_t>& used_positions);
 
 }  // namespace widecore::cluster

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
 #include <numeric>
 #include <set>
 
@@ -42,6 +43,19 @@ double measure_imbalance(const Nodes& nodes, uint32_t factor, const char* datace
   std::erase(loads, 0);
   const double mean = std::accumulate(loads.begin(), loads.end(), 0.0) / loads.size();
   return std::max(std::ranges::max(loads) / mean - 1, 1 - std::ranges::min(loads) / mean);
+}
+
+// The greatest difference of a node's ownership from the mean of its rack, relative to that mean.
+double measure_rack_imbalance(const Nodes& nodes, uint32_t factor) {
+  const std::vector<double> loads = place_replicas(nodes, factor).compute_ownership();
+  std::map<std::string, std::vector<double>> rack_loads;
+  for (size_t id = 0; id < nodes.size(); ++id) rack_loads[nodes[id].rack].push_back(loads[id]);
+  double imbalance = 0;
+  for (const auto& [rack, values] : rack_loads) {
+    const double mean = std::accumulate(values.begin(), values.end(), 0.0) / values.size();
+    for (const double load : values) imbalance = std::max(imbalance, std::abs(load / mean - 1));
+  }
+  return imbalance;
 }
 
 size_t count_max_peers(const Nodes& nodes, const char* datacenter = "east") {
@@ -93,8 +107,68 @@ TEST(ReplicaGroupsTest, BalancesThreeReplicasAtAnyNodeCount) {
   }
 }
 
+TEST(ReplicaGroupsTest, FormsAnyNodeCountWithTwoMorePeersAndEqualOwnership) {
+  const auto check_cluster = [](size_t node_count, size_t rack_count, uint32_t grouping_count) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count << " rack_count=" << rack_count
+                                    << " grouping_count=" << grouping_count);
+    const Nodes nodes = form_cluster(node_count, rack_count, grouping_count);
+    EXPECT_LE(count_max_peers(nodes), 2 * grouping_count + 2);
+    for (const uint32_t factor : {1, 3}) EXPECT_LE(measure_rack_imbalance(nodes, factor), 0.001);
+  };
+  for (const size_t rack_count : {1, 2, 3, 4, 5}) {
+    for (size_t node_count = 7; node_count <= 20; ++node_count) {
+      check_cluster(node_count, rack_count, 2);
+    }
+    for (const uint32_t grouping_count : {1, 2, 3, 4}) {
+      for (const size_t node_count : {40, 41})
+        check_cluster(node_count, rack_count, grouping_count);
+    }
+  }
+  check_cluster(1000, 3, 2);
+}
+
+TEST(ReplicaGroupsTest, RacksOfAnySizeAreBalancedIfThereAreThree) {
+  Nodes nodes;
+  for (const auto& [rack, size] : {std::pair("0", 12), {"1", 7}, {"2", 5}}) {
+    nodes.insert(nodes.end(), size, {"east", rack});
+  }
+  admit_nodes(nodes);
+  EXPECT_LE(measure_rack_imbalance(nodes, 3), 0.001);
+  EXPECT_LE(count_max_peers(nodes), 11);
+}
+
+TEST(ReplicaGroupsTest, SixJoinsToFractionalGroupsAddNoPeersAndKeepTheBalance) {
+  for (const size_t rack_count : {1, 3}) {
+    Nodes nodes = form_cluster(40, rack_count);
+    while (nodes.size() < 64) {
+      const Nodes old_nodes = nodes;
+      add_nodes(nodes, 1, rack_count);
+      SCOPED_TRACE(nodes.size());
+      for (size_t id = 0; id < old_nodes.size(); ++id) {
+        ASSERT_EQ(nodes[id].tokens, old_nodes[id].tokens);
+      }
+      EXPECT_LE(measure_rack_imbalance(nodes, 3), 0.1);
+      if ((nodes.size() - 40) % 6 != 0) continue;
+      EXPECT_LE(count_max_peers(nodes), 6);
+      for (const uint32_t factor : {1, 2, 5}) EXPECT_LE(measure_rack_imbalance(nodes, factor), 0.1);
+    }
+  }
+}
+
+TEST(ReplicaGroupsTest, JoinTakesAllFractionalGroupsOfADecommissionedNode) {
+  for (const size_t rack_count : {1, 3, 5}) {
+    const Nodes original_nodes = form_cluster(19, rack_count);
+    for (size_t id = 0; id < original_nodes.size(); ++id) {
+      Nodes nodes = original_nodes;
+      nodes[id].tokens.clear();
+      admit_nodes(nodes);
+      EXPECT_EQ(nodes[id].tokens, original_nodes[id].tokens) << id;
+    }
+  }
+}
+
 TEST(ReplicaGroupsTest, EverySixthJoinCompletesTheGroupsAndNoTokenMoves) {
-  for (const auto& [first_count, rack_count] : {std::pair(1, 1), {3, 3}, {40, 3}}) {
+  for (const auto& [first_count, rack_count] : {std::pair(1, 1), {3, 3}, {42, 3}}) {
     Nodes nodes = form_cluster(first_count, rack_count);
     while (nodes.size() < 60) {
       const Nodes old_nodes = nodes;

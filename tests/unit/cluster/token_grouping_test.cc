@@ -75,7 +75,8 @@ class TokenGroupingTest : public testing::Test {
  protected:
   void form_cluster(TokenGrouping grouping, uint16_t feature_level = kLatestFeatureLevel) {
     Topology topology{.replica_groupings = 2, .token_grouping = grouping};
-    add_nodes(topology, 10);
+    add_nodes(topology, 9);
+    add_nodes(topology, 1);
     add_nodes(topology, 4, "west");
     Schema schema{.feature_level = feature_level};
     schema = apply_schema_change(schema, CreateKeyspace{"ks", make_settings(3)}).value();
