@@ -61,7 +61,11 @@ Result<std::shared_ptr<const TableSchema>> find_explicit_target(const Schema& sc
       name.contains('.') ? name : fmt::format("{}.{}", sources[0]->keyspace, name);
   ASSIGN_OR_RETURN(const Schema selected,
                    select_tables(schema, {.tables = qualified_name}, "the cluster"));
-  return list_tables(selected).at(0);
+  const TableList targets = list_tables(selected);
+  if (targets.size() == 1) return targets[0];
+  return make_error(ErrorCode::invalid_argument,
+                    "--into needs one table, but alias {} writes {} tables", qualified_name,
+                    targets.size());
 }
 
 Result<RestoreTargets> match_tables(const SnapshotManifest& manifest,

@@ -55,9 +55,20 @@ Result<Schema> select_tables(const Schema& schema, const TableSelection& selecti
   for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
     if (selection.keyspace && *selection.keyspace != keyspace_name) continue;
     KeyspaceSchema copy = *keyspace;
+    for (const auto& [name, alias] : keyspace->aliases) {
+      if (names.erase(format_table_name(*alias)) == 0) continue;
+      for (const std::string& table_name : alias->target_tables) {
+        names.insert(format_table_name(*keyspace->tables.at(table_name)));
+      }
+    }
     std::erase_if(copy.tables, [&](const auto& entry) {
       return entry.first == kBatchLogTableName ||
              (selection.tables && names.erase(format_table_name(*entry.second)) == 0);
+    });
+    std::erase_if(copy.aliases, [&](const auto& entry) {
+      return !std::ranges::all_of(entry.second->target_tables, [&](const std::string& name) {
+        return copy.tables.contains(name);
+      });
     });
     if (selection.tables && copy.tables.empty()) continue;
     selected.keyspaces[keyspace_name] = std::make_shared<KeyspaceSchema>(std::move(copy));

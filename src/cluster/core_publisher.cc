@@ -13,14 +13,18 @@ Task<std::shared_ptr<const Schema>> copy_schema(const Schema& source, const Sche
   for (auto& [keyspace_name, keyspace] : schema->keyspaces) {
     auto copy = std::make_shared<KeyspaceSchema>(keyspace->name, keyspace->replication);
     copy->user_types = keyspace->user_types;
-    for (const auto& [name, table] : keyspace->tables) {
-      auto existing = previous != nullptr ? previous->find_table(keyspace_name, name) : nullptr;
-      const bool is_unchanged =
-          existing && existing->version == table->version && existing->uuid == table->uuid;
-      copy->tables.emplace_hint(
-          copy->tables.end(), name,
-          is_unchanged ? std::move(existing) : std::make_shared<TableSchema>(*table));
-      co_await yield_if_needed();
+    for (const auto member : {&KeyspaceSchema::tables, &KeyspaceSchema::aliases}) {
+      auto& copied_tables = (*copy).*member;
+      for (const auto& [name, table] : (*keyspace).*member) {
+        auto existing =
+            previous != nullptr ? previous->find_table_or_alias(keyspace_name, name) : nullptr;
+        const bool is_unchanged =
+            existing && existing->version == table->version && existing->uuid == table->uuid;
+        copied_tables.emplace_hint(
+            copied_tables.end(), name,
+            is_unchanged ? std::move(existing) : std::make_shared<TableSchema>(*table));
+        co_await yield_if_needed();
+      }
     }
     keyspace = std::move(copy);
   }

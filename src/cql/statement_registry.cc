@@ -39,11 +39,14 @@ bool has_current_user_types(const StatementPlan& plan, const Schema& schema) {
 
 // scylla-driver adopts the marker types of a repeated PREPARE, and then cannot encode a value that
 // lacks a new field. So a statement with such markers stays prepared while its id is unchanged.
+// So does one that names an alias, whose switch must not cost clients two more round trips.
 bool needs_recompilation(const PreparedStatement& statement, std::string_view text) {
+  const auto has_user_type = [](const BindMarker& marker) {
+    return marker.type.contains_kind(TypeKind::user_type);
+  };
   return text.size() <= kMaxInlineTextSize &&
-         std::ranges::any_of(statement.plan->markers, [](const BindMarker& marker) {
-           return marker.type.contains_kind(TypeKind::user_type);
-         });
+         (std::ranges::any_of(statement.plan->markers, has_user_type) ||
+          std::ranges::any_of(statement.plan->tables, &TableSchema::is_alias));
 }
 
 Result<PreparedStatement> compile_with_id(std::string_view text, std::string_view keyspace,
@@ -76,7 +79,7 @@ StatementPointer StatementRegistry::attach_placement(PreparedStatement statement
   for (const std::shared_ptr<const TableSchema>& table : statement.plan->tables) {
     statement.replica_maps.push_back(metadata.find_replica_map(table->keyspace));
     if (is_system_keyspace(table->keyspace)) continue;
-    const auto current = metadata.get_schema().find_table(table->keyspace, table->name);
+    const auto current = metadata.get_schema().find_table_or_alias(table->keyspace, table->name);
     if (current == nullptr || current->version != table->version) return nullptr;
   }
   statement.metadata_epoch = metadata.get_epoch();

@@ -30,6 +30,7 @@ enum class Feature : uint8_t {
   staged_repair = 5,
   legacy_key_migration = 5,
   grouped_tokens = 5,
+  aliases = 5,
 };
 
 inline constexpr uint16_t kLatestFeatureLevel = 5;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/alias.h"
+
 namespace widecore {
 namespace {
 
@@ -140,6 +142,19 @@ std::shared_ptr<const TableSchema> Schema::find_table(std::string_view keyspace,
   return entry == keyspace_schema->tables.end() ? nullptr : entry->second;
 }
 
+std::shared_ptr<const TableSchema> KeyspaceSchema::find_table_or_alias(
+    std::string_view object_name) const {
+  if (const auto table = tables.find(object_name); table != tables.end()) return table->second;
+  const auto alias = aliases.find(object_name);
+  return alias == aliases.end() ? nullptr : alias->second;
+}
+
+std::shared_ptr<const TableSchema> Schema::find_table_or_alias(std::string_view keyspace,
+                                                               std::string_view name) const {
+  const KeyspaceSchema* keyspace_schema = find_keyspace(keyspace);
+  return keyspace_schema == nullptr ? nullptr : keyspace_schema->find_table_or_alias(name);
+}
+
 bool is_system_keyspace(std::string_view keyspace) {
   return keyspace == "system" || keyspace == "system_schema" || keyspace == "system_virtual_schema";
 }
@@ -167,8 +182,14 @@ std::vector<SchemaEvent> diff_schemas(const Schema& old_schema, const Schema& ne
     }
     diff_objects(events, Target::type, name, old_keyspace->user_types, keyspace->user_types,
                  std::equal_to());
-    diff_objects(events, Target::table, name, old_keyspace->tables, keyspace->tables,
-                 has_equal_definition);
+    const auto diff_tables = [&](const auto& old_tables, const auto& new_tables) {
+      diff_objects(events, Target::table, name, old_tables, new_tables, has_equal_definition);
+    };
+    if (old_keyspace->aliases.empty() && keyspace->aliases.empty()) {
+      diff_tables(old_keyspace->tables, keyspace->tables);
+    } else {
+      diff_tables(list_tables_and_aliases(*old_keyspace), list_tables_and_aliases(*keyspace));
+    }
   }
   std::erase_if(events, [](const SchemaEvent& event) {
     return event.target == Target::table && event.name == kBatchLogTableName;

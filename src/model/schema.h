@@ -84,9 +84,17 @@ struct TableSchema {
   ColumnId next_column_id = 0;
   TableOptions options;
   LegacyKeyStage legacy_key_stage{};
+  // Only an alias has these: the tables that it writes, of which it reads the first one.
+  std::vector<std::string> target_tables;
+  // Schema::change_count at the last change of an alias that named this table before or after it.
+  uint64_t alias_change_count = 0;
+  // Whether an alias writes this table and has not read it yet. It purges nothing meanwhile.
+  bool is_loading = false;
   WIDECORE_FIELDS(keyspace, name, table_id, uuid, version, columns, partition_key_count,
-                  clustering_count, static_count, next_column_id, options, legacy_key_stage)
+                  clustering_count, static_count, next_column_id, options, legacy_key_stage,
+                  target_tables, alias_change_count, is_loading)
 
+  bool is_alias() const { return !target_tables.empty(); }
   std::span<const ColumnSchema> get_partition_key_columns() const {
     return std::span(columns).first(partition_key_count);
   }
@@ -107,8 +115,12 @@ struct KeyspaceSchema {
   std::string name;
   ReplicationSettings replication;
   NameMap<std::shared_ptr<const TableSchema>> tables;
-  NameMap<CqlType> user_types;  // Not frozen.
-  WIDECORE_FIELDS(name, replication, tables, user_types)
+  NameMap<CqlType> user_types;                          // Not frozen.
+  NameMap<std::shared_ptr<const TableSchema>> aliases;  // See model/alias.h.
+  WIDECORE_FIELDS(name, replication, tables, user_types, aliases)
+
+  // Tables and aliases have distinct names. Returns nullptr if neither exists.
+  std::shared_ptr<const TableSchema> find_table_or_alias(std::string_view object_name) const;
 };
 
 // All user keyspaces. The system keyspaces are in cql/system and are not part of it.
@@ -133,6 +145,8 @@ struct Schema {
   const KeyspaceSchema* find_keyspace(std::string_view keyspace) const;
   std::shared_ptr<const TableSchema> find_table(std::string_view keyspace,
                                                 std::string_view table) const;
+  std::shared_ptr<const TableSchema> find_table_or_alias(std::string_view keyspace,
+                                                         std::string_view name) const;
 };
 
 // The table in which a keyspace stores unfinished logged batches. Clients cannot see or name it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "model/alias.h"
 #include "model/features.h"
 #include "model/legacy_keys.h"
 #include "model/table_definition.h"
@@ -97,8 +98,7 @@ class SchemaEditor {
 
   Result<void> apply_change(const CreateTable& change) {
     RETURN_IF_ERROR(open_keyspace(change.target.keyspace, ErrorCode::invalid_argument));
-    RETURN_IF_ERROR(check_is_absent(keyspace_->tables, "table", change.target.name));
-    RETURN_IF_ERROR(validate_object_name("table", change.target.name));
+    RETURN_IF_ERROR(check_table_name_is_free("table", change.target.name));
     RETURN_IF_ERROR(check_option_support(change.options));
     ASSIGN_OR_RETURN(TableSchema table, define_table(*keyspace_, change));
     table.table_id = schema_.next_table_id++;
@@ -120,6 +120,7 @@ class SchemaEditor {
 
   Result<void> apply_change(const DropTable& change) {
     RETURN_IF_ERROR(open_table(change.target));
+    RETURN_IF_ERROR(check_has_no_alias("drop", change.target.name));
     keyspace_->tables.erase(change.target.name);
     remove_grants(open_roles(), change.target.keyspace, change.target.name);
     return {};
@@ -127,6 +128,7 @@ class SchemaEditor {
 
   Result<void> apply_change(const TruncateTable& change) {
     ASSIGN_OR_RETURN(TableSchema table, open_table(change.target));
+    RETURN_IF_ERROR(check_has_no_alias("truncate", change.target.name));
     table.table_id = schema_.next_table_id++;
     store_table(std::move(table));
     return {};
@@ -141,6 +143,28 @@ class SchemaEditor {
     }
     table.legacy_key_stage = change.new_stage;
     store_table(std::move(table));
+    return {};
+  }
+
+  Result<void> apply_change(const CreateAlias& change) {
+    RETURN_IF_ERROR(check_alias_support());
+    RETURN_IF_ERROR(open_keyspace(change.target.keyspace, ErrorCode::invalid_argument));
+    RETURN_IF_ERROR(check_table_name_is_free("alias", change.target.name));
+    return store_alias(change.target.name, change.tables, /*old_alias=*/nullptr);
+  }
+
+  Result<void> apply_change(const AlterAlias& change) {
+    ASSIGN_OR_RETURN(const auto old_alias, open_alias(change.target));
+    return store_alias(change.target.name, change.tables, old_alias.get());
+  }
+
+  Result<void> apply_change(const DropAlias& change) {
+    ASSIGN_OR_RETURN(const auto old_alias, open_alias(change.target));
+    for (const std::string& name : old_alias->target_tables) {
+      record_alias_change(name, /*is_loading=*/false);
+    }
+    keyspace_->aliases.erase(change.target.name);
+    remove_grants(open_roles(), change.target.keyspace, change.target.name);
     return {};
   }
 
@@ -196,12 +220,17 @@ class SchemaEditor {
   Result<void> apply_change(const RoleChange& change) {
     const Grant& grant = change.grant;
     if (!grant.table.empty()) {
-      RETURN_IF_ERROR(open_table({grant.keyspace, grant.table}));
+      if (!schema_.find_table_or_alias(grant.keyspace, grant.table)) {
+        RETURN_IF_ERROR(open_table({grant.keyspace, grant.table}));
+      }
     } else if (!grant.keyspace.empty()) {
       RETURN_IF_ERROR(open_keyspace(grant.keyspace, ErrorCode::not_found));
     }
     return apply_role_change(open_roles(), change, schema_.change_count);
   }
+
+  // Call after apply_change() has succeeded.
+  Result<void> finish_change() { return keyspace_ ? refresh_aliases(*keyspace_) : Result<>(); }
 
  private:
   // Replaces the shared roles with a copy that may be changed.
@@ -231,8 +260,90 @@ class SchemaEditor {
   Result<TableSchema> open_table(const QualifiedName& target) {
     RETURN_IF_ERROR(open_keyspace(target.keyspace, ErrorCode::not_found));
     if (const auto table = schema_.find_table(target.keyspace, target.name)) return *table;
+    if (const auto alias = keyspace_->find_table_or_alias(target.name)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "{}.{} is an alias for table {}; name a table, or use ALTER ALIAS or DROP "
+                        "ALIAS",
+                        target.keyspace, target.name, alias->target_tables[0]);
+    }
     return make_error(ErrorCode::not_found, "table {}.{} does not exist", target.keyspace,
                       target.name);
+  }
+
+  Result<std::shared_ptr<const TableSchema>> open_alias(const QualifiedName& target) {
+    RETURN_IF_ERROR(check_alias_support());
+    RETURN_IF_ERROR(open_keyspace(target.keyspace, ErrorCode::not_found));
+    auto alias = keyspace_->find_table_or_alias(target.name);
+    if (alias == nullptr) {
+      return make_error(ErrorCode::not_found, "alias {}.{} does not exist", target.keyspace,
+                        target.name);
+    }
+    if (alias->is_alias()) return alias;
+    return make_error(ErrorCode::invalid_argument, "{}.{} is a table, not an alias",
+                      target.keyspace, target.name);
+  }
+
+  Result<void> check_alias_support() const {
+    if (is_feature_enabled(schema_, Feature::aliases)) return {};
+    return make_error(ErrorCode::invalid_argument, "aliases need an upgrade of all nodes");
+  }
+
+  Result<void> check_table_name_is_free(std::string_view kind, std::string_view name) const {
+    RETURN_IF_ERROR(check_is_absent(keyspace_->tables, "table", name));
+    RETURN_IF_ERROR(check_is_absent(keyspace_->aliases, "alias", name));
+    return validate_object_name(kind, name);
+  }
+
+  Result<void> check_has_no_alias(std::string_view action, std::string_view table_name) const {
+    const TableSchema* alias = find_alias_of_table(*keyspace_, table_name);
+    if (alias == nullptr) return {};
+    return make_error(
+        ErrorCode::invalid_argument,
+        "cannot {} table {}.{}: alias {} writes it; first remove it with ALTER ALIAS, "
+        "or drop the alias",
+        action, keyspace_->name, table_name, alias->name);
+  }
+
+  // Makes the replicas of the table refuse the requests that were planned with the old alias.
+  void record_alias_change(const std::string& table_name, bool is_loading) {
+    TableSchema table = *keyspace_->tables.at(table_name);
+    table.alias_change_count = schema_.change_count;
+    table.is_loading = is_loading;
+    store_table(std::move(table));
+  }
+
+  // finish_change() then gives the alias the new version of its tables.
+  Result<void> store_alias(const std::string& name, std::span<const QualifiedName> tables,
+                           const TableSchema* old_alias) {
+    std::vector<std::string> names;
+    for (const QualifiedName& table : tables) {
+      if (!table.keyspace.empty() && table.keyspace != keyspace_->name) {
+        return make_error(ErrorCode::invalid_argument,
+                          "alias {}.{} cannot name table {:.200}.{:.200} of another keyspace",
+                          keyspace_->name, name, table.keyspace, table.name);
+      }
+      names.push_back(table.name);
+    }
+    ASSIGN_OR_RETURN(
+        TableSchema alias,
+        define_alias(*keyspace_, name, old_alias ? old_alias->uuid : schema_.version, names));
+    std::span<const std::string> old_names;
+    if (old_alias != nullptr) {
+      RETURN_IF_ERROR(check_alias_transition(*old_alias, alias));
+      old_names = old_alias->target_tables;
+    }
+    for (const std::string& table_name : old_names) {
+      if (std::ranges::count(names, table_name) != 0) continue;
+      record_alias_change(table_name, /*is_loading=*/false);
+    }
+    for (const std::string& table_name : names) {
+      const bool is_added = std::ranges::count(old_names, table_name) == 0;
+      const bool is_loading =
+          table_name != names[0] && (is_added || keyspace_->tables.at(table_name)->is_loading);
+      record_alias_change(table_name, is_loading);
+    }
+    keyspace_->aliases[name] = std::make_shared<TableSchema>(std::move(alias));
+    return {};
   }
 
   Result<CqlType> open_type(const QualifiedName& target) {
@@ -319,7 +430,7 @@ std::optional<QualifiedName> find_change_target(const SchemaChange& change) {
   return std::visit(
       []<typename Change>(const Change& body) -> std::optional<QualifiedName> {
         if constexpr (kIsAnyOf<Change, CreateTable, AlterTable, DropTable, TruncateTable, AlterType,
-                               SetLegacyKeyStage>) {
+                               SetLegacyKeyStage, CreateAlias, AlterAlias, DropAlias>) {
           return body.target;
         } else if constexpr (kIsAnyOf<Change, CreateKeyspace, DropKeyspace>) {
           return QualifiedName{.keyspace = body.keyspace};
@@ -334,7 +445,9 @@ bool discards_data(const SchemaChange& change) {
   const auto* table = std::get_if<AlterTable>(&change);
   if (table != nullptr) return !table->dropped_columns.empty();
   return std::holds_alternative<DropKeyspace>(change) ||
-         std::holds_alternative<DropTable>(change) || std::holds_alternative<TruncateTable>(change);
+         std::holds_alternative<DropTable>(change) ||
+         std::holds_alternative<TruncateTable>(change) ||
+         std::holds_alternative<AlterAlias>(change) || std::holds_alternative<DropAlias>(change);
 }
 
 Result<Schema> apply_schema_change(const Schema& schema, const SchemaChange& change) {
@@ -344,6 +457,7 @@ Result<Schema> apply_schema_change(const Schema& schema, const SchemaChange& cha
   SchemaEditor editor(result);
   RETURN_IF_ERROR(std::visit(
       [&](const auto& alternative) { return editor.apply_change(alternative); }, change));
+  RETURN_IF_ERROR(editor.finish_change());
   return result;
 }
 

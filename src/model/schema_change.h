@@ -116,10 +116,29 @@ struct SetLegacyKeyStage {
   WIDECORE_FIELDS(target, table_id, old_stage, new_stage)
 };
 
+// See model/alias.h. The keyspace of an entry of `tables` is that of `target`, or empty.
+struct CreateAlias {
+  QualifiedName target;
+  std::vector<QualifiedName> tables;  // The first one is read.
+  WIDECORE_FIELDS(target, tables)
+};
+
+struct AlterAlias {
+  QualifiedName target;
+  std::vector<QualifiedName> tables;
+  WIDECORE_FIELDS(target, tables)
+};
+
+struct DropAlias {
+  QualifiedName target;
+  WIDECORE_FIELDS(target)
+};
+
 // The index is stored in the metadata log: append new alternatives at the end.
-using SchemaChange = std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable,
-                                  AlterTable, DropTable, TruncateTable, CreateType, AlterType,
-                                  DropType, RoleChange, FloorChange, SetLegacyKeyStage>;
+using SchemaChange =
+    std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AlterTable, DropTable,
+                 TruncateTable, CreateType, AlterType, DropType, RoleChange, FloorChange,
+                 SetLegacyKeyStage, CreateAlias, AlterAlias, DropAlias>;
 
 // Whether a column of `table` has the user type, at any depth.
 bool has_user_type(const TableSchema& table, std::string_view type_name);
@@ -135,7 +154,8 @@ Result<Schema> apply_schema_change(const Schema& schema, const SchemaChange& cha
 
 // Returns the object whose data `change` can affect. The name is empty for a whole keyspace.
 std::optional<QualifiedName> find_change_target(const SchemaChange& change);
-// Whether `change` is a TRUNCATE, or drops a keyspace, a table or a column.
+// Whether `change` is a TRUNCATE, drops a keyspace, a table, a column or an alias, or alters an
+// alias. Data can be lost if such a change takes effect after its client has moved on.
 bool discards_data(const SchemaChange& change);
 
 }  // namespace widecore

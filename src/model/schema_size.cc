@@ -72,6 +72,7 @@ size_t measure_schema(const Schema& schema) {
   for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
     for (const auto& [name, type] : keyspace->user_types) size += kEntryBytes + measure_type(type);
     for (const auto& [name, table] : keyspace->tables) size += measure_table(*table);
+    for (const auto& [name, alias] : keyspace->aliases) size += measure_table(*alias);
   }
   if (schema.type_history == nullptr) return size;
   for (const auto& [key, object] : schema.type_history->objects) size += measure_history(*object);
@@ -100,6 +101,12 @@ size_t estimate_growth(const KeyspaceSchema& keyspace, const CreateTable& change
 
 size_t estimate_growth(const KeyspaceSchema& keyspace, const AlterTable& change) {
   return measure_definitions(keyspace, change.added_columns) + measure_options(change.options);
+}
+
+size_t estimate_growth(const KeyspaceSchema& keyspace, const CreateAlias& change) {
+  if (change.tables.empty()) return 0;
+  const auto table = keyspace.find_table_or_alias(change.tables[0].name);
+  return table == nullptr ? 0 : measure_table(*table);
 }
 
 size_t estimate_growth(const KeyspaceSchema& keyspace, const CreateType& change) {

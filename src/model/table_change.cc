@@ -37,7 +37,8 @@ TableChange classify_table_change(const TableSchema& old_table, const TableSchem
     return TableChange::redefinition;
   }
   TableChange change = old_table.next_column_id == new_table.next_column_id &&
-                               old_table.legacy_key_stage == new_table.legacy_key_stage
+                               old_table.legacy_key_stage == new_table.legacy_key_stage &&
+                               old_table.alias_change_count == new_table.alias_change_count
                            ? TableChange::none
                            : TableChange::extension;
   for (const ColumnSchema& column : old_table.columns) {

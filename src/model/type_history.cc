@@ -88,9 +88,9 @@ NameMap<CqlType> list_column_types(const KeyspaceSchema& keyspace, ObjectKind ki
     if (const auto type = keyspace.user_types.find(name); type != keyspace.user_types.end()) {
       types.emplace(ObjectHistory::kUnnamedColumn, remove_frozen_flags(type->second));
     }
-  } else if (const auto table = keyspace.tables.find(name); table != keyspace.tables.end()) {
+  } else if (const auto table = keyspace.find_table_or_alias(name)) {
     CqlType key_type{TypeKind::tuple};
-    for (const ColumnSchema& column : table->second->columns) {
+    for (const ColumnSchema& column : table->columns) {
       const CqlType& type = types[column.name] = remove_frozen_flags(column.type);
       if (column.kind == ColumnKind::partition_key) key_type.parameters.push_back(type);
     }
@@ -122,6 +122,7 @@ class HistoryEditor {
       }
     };
     record_objects(ObjectKind::table, old_keyspace.tables, new_keyspace.tables);
+    record_objects(ObjectKind::table, old_keyspace.aliases, new_keyspace.aliases);
     record_objects(ObjectKind::user_type, old_keyspace.user_types, new_keyspace.user_types);
     for (const auto& [table_name, table] : old_keyspace.tables) {
       const auto entry = new_keyspace.tables.find(table_name);

@@ -172,6 +172,10 @@ Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutati
   });
 }
 
+Task<Result<>> Coordinator::confirm_definition(PartitionKey key, RequestOptions options) {
+  return components_->writes.confirm_definition(key, options);
+}
+
 Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
                                            const ReadCommand& command, RequestOptions options) {
   if (components_->cluster.is_table_blocked(command.key.table_id)) [[unlikely]] {

@@ -61,6 +61,11 @@ class Coordinator {
   // Sends `mutation` to all replicas, and completes when the required number have synced it.
   Task<Result<>> write(const ReplicaMap& replica_map, Mutation mutation, RequestOptions options);
 
+  // Succeeds if, at some time during the call, no change of the table of `key` that is later than
+  // RequestOptions::schema_epoch had been acknowledged. It needs a majority of the key's replicas
+  // at every consistency level, but no message while the table has a lease.
+  Task<Result<>> confirm_definition(PartitionKey key, RequestOptions options);
+
   // Returns the reconciled result. With has_more it may hold fewer live rows than the row limit,
   // even none: everything before resume_position is then final, and the caller continues from there
   // with get_unread_range(). A grouped read never resumes within a group that has returned a row.

@@ -30,6 +30,7 @@
 #include "server/admin/admin_command.h"
 #include "server/admin/confirm_disks_command.h"
 #include "server/admin/health.h"
+#include "server/alias_switch.h"
 #include "server/certificate_reload.h"
 #include "server/cluster_id_file.h"
 #include "server/core_redistribution.h"
@@ -312,6 +313,7 @@ Task<Result<>> Node::start() {
   create_repair_scheduler();
   register_health_handler(*this);
   register_top_partitions_handler(*this);
+  co_await start_alias_switch_service(*this);
   CO_RETURN_IF_ERROR(co_await start_serving_clients());
   repair_scheduler_->start_schedule();
   purge_scheduler_ = std::make_unique<convergence::PurgeScheduler>(

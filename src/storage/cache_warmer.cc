@@ -19,8 +19,68 @@ constexpr size_t kMaxFinalFileBytes = 8_MiB;
 constexpr size_t kFinalFileMemoryDivisor = 128;
 // Of a large partition, only the start or the group heads are loaded.
 constexpr uint32_t kLoadByteLimit = 16_KiB;
+constexpr size_t kBucketsPerWarmUpStep = 64;
+
+ReadCommand make_load_command(PartitionKey key, uint8_t group_component_count) {
+  return {.key = key,
+          .slice = {.group_component_count = group_component_count},
+          .byte_limit = kLoadByteLimit,
+          .now = get_wall_seconds()};
+}
 
 }  // namespace
+
+struct CacheWarmer::TableWarmUp {
+  TableId source_table_id;
+  TableId table_id;
+  // By read count, the size of the source's partitions whose keys may still be loaded.
+  std::array<size_t, CachePolicy::kMaxReadCount + 1> remaining_bytes{};
+  size_t next_bucket = 0;
+  uint64_t key_count = 0;
+};
+
+Task<uint64_t> CacheWarmer::warm_table(TableId source_table_id, TableId table_id) {
+  TableWarmUp warm_up{source_table_id, table_id};
+  co_await cache_.visit_partitions([&](const RowCache::PartitionUse& use) {
+    if (use.key.table_id != source_table_id) return;
+    warm_up.remaining_bytes[use.read_count] += use.memory_bytes;
+  });
+  // Reads change the counts meanwhile, so only the least count that is loaded has a limit.
+  size_t budget_bytes = cache_.get_capacity_bytes() / 2;
+  for (size_t& bytes : std::views::reverse(warm_up.remaining_bytes)) {
+    const size_t granted_bytes = std::min(bytes, budget_bytes);
+    bytes = bytes < budget_bytes ? SIZE_MAX : granted_bytes;
+    budget_bytes -= granted_bytes;
+  }
+  WaitGroup loads;
+  for (size_t count = 0; count < kConcurrentLoadCount; ++count) loads.spawn(run_warm_up(warm_up));
+  co_await loads.wait();
+  co_return warm_up.key_count;
+}
+
+Task<> CacheWarmer::run_warm_up(TableWarmUp& warm_up) {
+  ByteBuffer items;
+  const auto append_item = [&](const RowCache::PartitionUse& use) {
+    size_t& remaining_bytes = warm_up.remaining_bytes[use.read_count];
+    if (use.key.table_id != warm_up.source_table_id || use.memory_bytes > remaining_bytes) return;
+    remaining_bytes -= use.memory_bytes;
+    append_partition_key(items, {warm_up.table_id, use.key.token, use.key.bytes});
+    items.push_back(static_cast<char>(use.group_component_count));
+    items.push_back(static_cast<char>(use.read_count));
+  };
+  while (cache_.visit_buckets(warm_up.next_bucket, kBucketsPerWarmUpStep, append_item)) {
+    warm_up.next_bucket += kBucketsPerWarmUpStep;
+    for (ByteReader reader(items); !reader.is_at_end(); ++warm_up.key_count) {
+      const PartitionKey key = read_partition_key(reader);
+      const ReadCommand command = make_load_command(key, reader.read_byte());
+      co_await load_partition_(command);
+      cache_.raise_read_count(cache_.hash_key(key), reader.read_byte());
+      co_await yield_if_needed();
+    }
+    items.clear();
+    co_await yield_if_needed();
+  }
+}
 
 Task<> CacheWarmer::run_loop(Duration save_interval) {
   co_await load_saved_keys();
@@ -67,10 +127,8 @@ Task<> CacheWarmer::load_saved_keys() {
 
 Task<> CacheWarmer::load_partitions(ByteReader& keys) {
   while (!keys.is_at_end()) {
-    const ReadCommand command{.key = read_partition_key(keys),
-                              .slice = {.group_component_count = keys.read_byte()},
-                              .byte_limit = kLoadByteLimit,
-                              .now = get_wall_seconds()};
+    const PartitionKey key = read_partition_key(keys);
+    const ReadCommand command = make_load_command(key, keys.read_byte());
     if (keys.has_failed()) continue;
     co_await load_partition_(command);
     co_await yield_if_needed();

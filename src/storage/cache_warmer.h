@@ -33,8 +33,14 @@ class CacheWarmer {
   // Removes the keys of deleted partitions from the cache and from the file.
   // Errors: those of replace_file().
   Task<Result<>> erase_deleted_keys();
+  // Loads the partitions of `table_id` whose keys are cached for `source_table_id`, with the same
+  // read counts. It takes the most read keys, for at most half of the cache. Returns their number.
+  Task<uint64_t> warm_table(TableId source_table_id, TableId table_id);
 
  private:
+  struct TableWarmUp;
+
+  Task<> run_warm_up(TableWarmUp& warm_up);
   size_t get_periodic_file_bytes() const;
   Task<Result<>> write_keys(size_t max_file_bytes);
   Task<> save_keys(size_t max_file_bytes);

@@ -556,6 +556,14 @@ Task<> Store::wait_for_warm_cache(MonotonicTime deadline) {
   return components_.cache_warmer.wait_until_loaded(deadline);
 }
 
+Task<uint64_t> Store::warm_table(TableId source_table_id, TableId table_id) {
+  return components_.cache_warmer.warm_table(source_table_id, table_id);
+}
+
+Task<> Store::reset_read_counts(TableId table_id) {
+  return components_.cache.reset_read_counts(table_id);
+}
+
 Task<Result<>> Store::compact_sstables() {
   CO_RETURN_IF_ERROR(co_await flush_memtables());
   co_return co_await components_.tree->compact_all();

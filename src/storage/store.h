@@ -123,6 +123,10 @@ class Store {
   Task<> save_cache_keys();
   // Completes when the saved keys are loaded, or at `deadline`, after which loading continues.
   Task<> wait_for_warm_cache(MonotonicTime deadline);
+  // See CacheWarmer::warm_table().
+  Task<uint64_t> warm_table(TableId source_table_id, TableId table_id);
+  // See RowCache::reset_read_counts().
+  Task<> reset_read_counts(TableId table_id);
   // Flushes, then merges all SSTables into one run, and purges.
   Task<Result<>> compact_sstables();
   // Rewrites all SSTables and replaces all log segments, so that no file holds data that a durable

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from audit.addresses import ADDRESS_FAULTS
+from audit.aliases import refresh_alias
 from audit.backlogs import BACKLOG_FAULTS
 from audit.context import FAILURE_DETECTION_S, Context, retry_admin_command, sleep_between
 from audit.full_disks import FULL_DISK_FAULTS
@@ -339,6 +340,7 @@ SCHEDULES: dict[str, list[Fault]] = {
     "requests": [overload_nodes, change_schema, send_appends],
     # Twice, because the result depends on which node leads the metadata log.
     "schemas": MISSED_CHANGE_FAULTS * 2,
+    "aliases": [refresh_alias],
     "full-disks": FULL_DISK_FAULTS,
     "datacenters": [partition_datacenters],
     "addresses": ADDRESS_FAULTS,

@@ -12,7 +12,8 @@ add_test(NAME SimulationRefusals
 add_test(NAME SimulationLargePartitions
          COMMAND widecore_simulation --seeds 1-16 --jobs 2 --require-coverage
                  --only large_partition_copy)
+add_test(NAME SimulationAliases COMMAND widecore_simulation --seeds 1-30 --jobs 2 --only alias_refresh)
 # COST starts them first. Otherwise they wait for two free slots until all other tests have ended.
 set_tests_properties(SimulationSeeds SimulationReplay SimulationRefusals SimulationLargePartitions
-                     PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 1000)
+                     SimulationAliases PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 1000)
 set_tests_properties(SimulationSeeds PROPERTIES PROCESSORS ${job_count})

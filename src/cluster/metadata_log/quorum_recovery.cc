@@ -1,6 +1,8 @@
 #include "cluster/metadata_log/quorum_recovery.h"
 
+#include "base/assert.h"
 #include "base/logging.h"
+#include "model/alias.h"
 #include "model/features.h"
 #include "runtime/unix_time.h"
 
@@ -68,6 +70,8 @@ std::shared_ptr<const Schema> skip_lost_ids(const Schema& old_schema) {
       new_table->version = schema->change_count;
       table = std::move(new_table);
     }
+    const Result<> status = refresh_aliases(*new_keyspace);
+    WIDECORE_ASSERT(status, "{}", status.error().message);
     keyspace = std::move(new_keyspace);
   }
   return schema;

@@ -147,6 +147,15 @@ void PendingSchemaChanges::record_changes(const MetadataVersion& old_version,
       added->placements = placements;
       merge_change(by_keyspace[keyspace_name][table_name], *added);
     }
+    // The replicas check the tables of an alias, but a later statement finds the change by the
+    // alias's name.
+    for (const auto& [alias_name, old_alias] : old_keyspace->aliases) {
+      const auto alias = new_schema.find_table_or_alias(keyspace_name, alias_name);
+      if (alias != nullptr && alias->version == old_alias->version) continue;
+      merge_change(by_keyspace[keyspace_name][alias_name],
+                   {alias != nullptr ? alias->version : new_schema.change_count,
+                    list_placements(old_version, *old_keyspace)});
+    }
   }
 }
 
@@ -197,7 +206,7 @@ std::vector<PendingSchemaChange> PendingSchemaChanges::list_changes(const Schema
 std::vector<PendingSchemaChange> PendingSchemaChanges::list_drops_of_created_names(
     const SchemaChange& change, const Schema& schema) const {
   if (std::holds_alternative<CreateKeyspace>(change) ||
-      std::holds_alternative<CreateTable>(change)) {
+      std::holds_alternative<CreateTable>(change) || std::holds_alternative<CreateAlias>(change)) {
     return list_changes(change, schema);
   }
   if (const auto* type = std::get_if<AlterType>(&change); type && !type->added_fields.empty()) {

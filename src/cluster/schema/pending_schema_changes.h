@@ -31,7 +31,7 @@ void add_keyspace_placements(PendingSchemaChange& pending_change, const Topology
 // that it passes through, so they are no part of the replicated state. The list_ functions return
 // distinct pending changes that have only `change_count` and `placements`.
 struct PendingSchemaChanges {
-  NameMap<NameMap<PendingSchemaChange>> by_keyspace;  // Then by table.
+  NameMap<NameMap<PendingSchemaChange>> by_keyspace;  // Then by table or alias.
   // This node has not seen every schema up to this count, so any table may have had a pending
   // change.
   uint64_t unexamined_change_count = 0;

@@ -190,6 +190,9 @@ Task<Result<>> SchemaBarrier::check_change(const SchemaChange& change) {
   const MetadataState& state = replica_.get_state();
   const Result<MetadataVersion> version = state.evaluate_change(change, state.epoch + 1);
   if (!version) co_return Result<>();
+  if (std::holds_alternative<AlterAlias>(change)) {
+    co_return co_await wait_for_previous_alias_change(change, *version->schema);
+  }
   // A table is also blocked for the placements of its earlier pending changes.
   PendingSchemaChanges pending = replica_.get_pending_changes();
   pending.record_changes({state.schema, state.topology}, *version->schema);
@@ -214,6 +217,26 @@ Task<Result<>> SchemaBarrier::check_change(const SchemaChange& change) {
     CO_RETURN_IF_ERROR(co_await check_quorums_are_up(redefinition));
   }
   co_return Result<>();
+}
+
+// Only consecutive definitions of an alias are sure to write the table that the other reads, so at
+// most two may be in use. A change that is committed during the wait is concurrent with `change`,
+// which is then checked again.
+Task<Result<>> SchemaBarrier::wait_for_previous_alias_change(const SchemaChange& change,
+                                                             const Schema& new_schema) {
+  const Result<> status =
+      co_await wait_for_pending_changes(change, get_monotonic_time() + kQueryTimeout);
+  if (!status) {
+    co_return make_error(ErrorCode::not_ready,
+                         "the statement was not applied, because the previous change of the alias "
+                         "is unfinished: {}",
+                         status.error().message);
+  }
+  const std::string& keyspace = std::get<AlterAlias>(change).target.keyspace;
+  PendingSchemaChange next_change{new_schema.change_count};
+  add_keyspace_placements(next_change, replica_.get_topology(),
+                          *new_schema.find_keyspace(keyspace));
+  co_return co_await check_quorums_are_up(next_change);
 }
 
 // The failure detector needs seconds, and a quorum that has failed meanwhile would leave the tables

@@ -49,6 +49,9 @@ class SchemaBarrier {
   Task<> try_release_tables(PendingSchemaChange redefinition);
   // See PendingSchemaChanges::merge_peer_changes().
   Task<> fetch_peer_changes();
+  // Also checks that the barrier of `change`, which gives `new_schema`, can pass.
+  Task<Result<>> wait_for_previous_alias_change(const SchemaChange& change,
+                                                const Schema& new_schema);
   Task<Result<>> check_quorums_are_up(const PendingSchemaChange& redefinition);
   // Returns the nodes that are down or do not answer now.
   Task<std::set<NodeId>> list_unreachable_nodes();

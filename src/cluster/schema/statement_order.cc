@@ -36,6 +36,11 @@ void add_timestamp(std::vector<int64_t>& timestamps, int64_t timestamp) {
   if (timestamps.size() > kMaxPeriodCount) timestamps.erase(timestamps.begin());
 }
 
+bool replaces_contents(const SchemaChange& change) {
+  return std::holds_alternative<TruncateTable>(change) ||
+         std::holds_alternative<AlterAlias>(change);
+}
+
 }  // namespace
 
 void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& change,
@@ -51,11 +56,13 @@ void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& 
   KeyspaceEntry& keyspace = keyspaces_[target->keyspace];
   if (std::holds_alternative<CreateKeyspace>(change)) {
     keyspace = {creation};
-  } else if (std::holds_alternative<CreateTable>(change)) {
+  } else if (std::holds_alternative<CreateTable>(change) ||
+             std::holds_alternative<CreateAlias>(change)) {
     keyspace.tables[target->name] = {creation, creation};
-  } else if (std::holds_alternative<DropTable>(change)) {
+  } else if (std::holds_alternative<DropTable>(change) ||
+             std::holds_alternative<DropAlias>(change)) {
     keyspace.tables.erase(target->name);
-  } else if (std::holds_alternative<TruncateTable>(change)) {
+  } else if (replaces_contents(change)) {
     Creation& contents = keyspace.tables[target->name].contents;
     // Release 0.3.0 has recorded the previous truncation only here.
     if (contents.client_timestamp)
@@ -143,7 +150,7 @@ bool CreationIndex::is_superseded(const SchemaChange& change, const StatementOri
   }
   const TableEntry* table = find_table(target);
   if (table == nullptr) return false;
-  if (std::holds_alternative<TruncateTable>(change)) return is_later(table->contents);
+  if (replaces_contents(change)) return is_later(table->contents);
   if (is_later(table->table) || has_later_contents(*table)) return true;
   const auto* alteration = std::get_if<AlterTable>(&change);
   return alteration != nullptr &&

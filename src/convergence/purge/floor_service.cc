@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "convergence/purge/purge_service.h"
+#include "model/alias.h"
 #include "model/features.h"
 #include "model/table_options.h"
 #include "runtime/cross_core.h"
@@ -32,9 +33,9 @@ Task<Timestamp> find_needed_floor(const PurgeCore& core, const TableSchema& tabl
                                   WallSeconds purge_time) {
   const PurgeState& state = core.gate->get_state();
   const int32_t max_age = get_max_write_age_seconds(table.options);
-  // Both are 0 while the table has a hold.
+  // Both are 0 while the table has a hold, and the first also while it is loading.
   const WallSeconds horizon =
-      state.get_max_purge_horizon(table.table_id, table.options.gc_grace_seconds);
+      state.get_max_purge_horizon(table.table_id, get_purge_grace_seconds(table));
   const int64_t max_seconds = std::min<int64_t>(
       state.get_max_purge_horizon(table.table_id, max_age), int64_t{purge_time} - max_age);
   Timestamp floor = kMissingTimestamp;

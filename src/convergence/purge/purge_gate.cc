@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/alias.h"
 #include "model/features.h"
 #include "runtime/unix_time.h"
 #include "storage/data_item.h"
@@ -158,7 +159,7 @@ void PurgeGate::install_schema(const Schema& schema) {
   tables_.clear();
   for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
     for (const auto& [table_name, table] : keyspace->tables) {
-      tables_.emplace_back(table->table_id, table->options.gc_grace_seconds,
+      tables_.emplace_back(table->table_id, get_purge_grace_seconds(*table),
                            list_dropped_columns(*table), uses_timestamp_floor(schema, *table),
                            table->name == kBatchLogTableName);
     }

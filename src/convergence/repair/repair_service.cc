@@ -5,6 +5,7 @@
 #include "cluster/cluster_service.h"
 #include "convergence/repair/partition_receiver.h"
 #include "convergence/repair/slice_synchronizer.h"
+#include "model/alias.h"
 
 namespace widecore::convergence {
 namespace {
@@ -157,7 +158,7 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
         const SliceJob job{
             .mode = mode,
             .table_id = table->table_id,
-            .gc_grace_seconds = static_cast<WallSeconds>(table->options.gc_grace_seconds),
+            .gc_grace_seconds = static_cast<WallSeconds>(get_purge_grace_seconds(*table)),
             .span = span,
             .local_node = local_node,
             .has_all_replicas = peers.size() + 1 == replicas.size(),

@@ -45,18 +45,26 @@ class Authorizer {
   static constexpr bool kIsOneOf = (std::is_same_v<Change, Candidates> || ...);
 
   template <typename Change>
-  Result<> check_change(const Change& /*change*/, const QualifiedName& target) const {
+  Result<> check_change(const Change& change, const QualifiedName& target) const {
     using enum Permission;
+    // The grants on an alias give access to its tables, which also can no longer be dropped.
+    if constexpr (kIsOneOf<Change, CreateAlias, AlterAlias>) {
+      for (const QualifiedName& table : change.tables) {
+        for (const Permission permission : {select, modify, alter}) {
+          RETURN_IF_ERROR(require_permission(permission, target.keyspace, table.name));
+        }
+      }
+    }
     if constexpr (kIsOneOf<Change, CreateKeyspace>) return require_permission(create, {});
-    if constexpr (kIsOneOf<Change, CreateTable, CreateType>) {
+    if constexpr (kIsOneOf<Change, CreateTable, CreateType, CreateAlias>) {
       return require_permission(create, target.keyspace);
     }
     // A type is covered by the permissions on its keyspace.
     const std::string_view table = kIsOneOf<Change, AlterType, DropType> ? Bytes() : target.name;
-    if constexpr (kIsOneOf<Change, AlterKeyspace, AlterTable, AlterType>) {
+    if constexpr (kIsOneOf<Change, AlterKeyspace, AlterTable, AlterType, AlterAlias>) {
       return require_permission(alter, target.keyspace, table);
     }
-    if constexpr (kIsOneOf<Change, DropKeyspace, DropTable, DropType>) {
+    if constexpr (kIsOneOf<Change, DropKeyspace, DropTable, DropType, DropAlias>) {
       return require_permission(drop, target.keyspace, table);
     }
     if constexpr (kIsOneOf<Change, TruncateTable>) {

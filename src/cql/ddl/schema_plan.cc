@@ -168,9 +168,9 @@ template <typename Change>
 SchemaEvent make_event(QualifiedName target) {
   using enum SchemaEvent::Change;
   using enum SchemaEvent::Target;
-  return {kIsOneOf<Change, CreateKeyspace, CreateTable, CreateType> ? created
-          : kIsOneOf<Change, DropKeyspace, DropTable, DropType>     ? dropped
-                                                                    : updated,
+  return {kIsOneOf<Change, CreateKeyspace, CreateTable, CreateType, CreateAlias> ? created
+          : kIsOneOf<Change, DropKeyspace, DropTable, DropType, DropAlias>       ? dropped
+                                                                                 : updated,
           kIsOneOf<Change, CreateKeyspace, AlterKeyspace, DropKeyspace> ? keyspace
           : kIsOneOf<Change, CreateType, AlterType, DropType>           ? type
                                                                         : table,

@@ -105,8 +105,20 @@ Result<> MutationSet::add_mutation(const TableMutation& pending) {
                               services_.options.max_write_bytes);
   }
   remaining_bytes_ -= size;
-  if (!parse_partition(mutation.partition).is_empty()) mutations_.push_back(pending);
+  if (parse_partition(mutation.partition).is_empty()) return {};
+  if (pending.table->is_alias()) {
+    if (aliases_ == nullptr) aliases_ = std::make_unique<AliasState>();
+    aliases_->writes.add_mutation(pending);
+  } else {
+    mutations_.push_back(pending);
+  }
   return {};
+}
+
+Task<Result<>> MutationSet::expand_aliases() {
+  aliases_->direct_mutations = mutations_;
+  progress_.clear();
+  return aliases_->writes.append_copies(*converted_metadata_, has_json_insert_, arena_, mutations_);
 }
 
 // Leaves one mutation for each partition.
@@ -160,6 +172,15 @@ Task<Result<>> MutationSet::check_timestamp_floors() const {
 
 Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options) {
   options_ = options;
+  bool is_one_alias_partition = false;
+  if (aliases_ != nullptr) {
+    is_one_alias_partition = mutations_.empty() && aliases_->writes.has_one_partition();
+    converted_metadata_ = services_.cluster.get_metadata();
+    if (Result<> status = co_await expand_aliases(); !status) {
+      co_return make_error(ErrorCode::stale_metadata, "an alias has changed since epoch {}",
+                           options_.schema_epoch);
+    }
+  }
   if (mutations_.size() > 1) {
     co_await merge_mutations();
     for (const TableMutation& pending : mutations_) {
@@ -169,7 +190,8 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
   }
   // One mutation is atomic by itself, and so is one that is followed by a copy of a part of it.
   writes_in_order_ = operation_ == OperationKind::batch_log && order_key_forms();
-  if (writes_in_order_ || (operation_ == OperationKind::batch_log && mutations_.size() < 2)) {
+  if (writes_in_order_ || (operation_ == OperationKind::batch_log &&
+                           (mutations_.size() < 2 || is_one_alias_partition))) {
     operation_ = OperationKind::write;
   }
   while (true) {
@@ -182,6 +204,11 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
       status = co_await (operation_ == OperationKind::batch_log ? write_logged_batch()
                          : mutations_.size() == 1 ? write_mutation(mutations_[0], options_, trace_)
                                                   : write_all_mutations(options_));
+    }
+    // Whoever loads a newly written table may have read its input before this write was stored.
+    if (status && aliases_ != nullptr) {
+      outcome_ = WriteOutcome::unknown;
+      status = co_await aliases_->writes.confirm_definitions(services_.coordinator, options_);
     }
     if (status) [[likely]]
       co_return status;
@@ -225,7 +252,9 @@ MutationSet::Progress MutationSet::record_outcome(const TableMutation& pending,
 }
 
 bool MutationSet::try_list_applied_tables() {
-  if (operation_ != OperationKind::unlogged_batch || progress_.empty()) return false;
+  if (operation_ != OperationKind::unlogged_batch || progress_.empty() || aliases_ != nullptr) {
+    return false;
+  }
   std::map<Uuid, Progress> progress_by_table;
   for (size_t index = 0; index < mutations_.size(); ++index) {
     const Progress progress = progress_[index];
@@ -254,6 +283,7 @@ Task<Result<>> MutationSet::convert_mutations() {
   const auto previous_metadata =
       std::exchange(converted_metadata_, services_.cluster.get_metadata());
   options_.schema_epoch = converted_metadata_->get_epoch();
+  if (aliases_ != nullptr) mutations_ = aliases_->direct_mutations;
   for (TableMutation& pending : mutations_) {
     const TableSchema& source = *pending.table;
     const auto target = converted_metadata_->get_schema().find_table(source.keyspace, source.name);
@@ -274,6 +304,11 @@ Task<Result<>> MutationSet::convert_mutations() {
     pending.mutation.key.table_id = target->table_id;
     co_await yield_if_needed();
   }
+  if (aliases_ == nullptr) co_return Result<>();
+  CO_RETURN_IF_ERROR(co_await expand_aliases());
+  co_await merge_mutations();
+  // The copies for a newly written table must be atomic too.
+  if (operation_ == OperationKind::logged_batch) operation_ = OperationKind::batch_log;
   co_return Result<>();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cql/execution/alias_writes.h"
 #include "cql/execution/execution_services.h"
 #include "cql/session.h"
 #include "protocol/error.h"
@@ -34,7 +35,7 @@ class MutationSet {
   }
 
   // If a table changes after a part may have been stored, the mutations are converted to its new
-  // definition.
+  // definition. A mutation of an alias goes to each table of the alias's definition at its end.
   // Error::outcome covers all parts. With RetryAction::replan, no part was stored, or all tables
   // were dropped, or only the Response::applied_tables were written.
   Task<Result<>> apply_mutations(replication::RequestOptions options);
@@ -42,6 +43,14 @@ class MutationSet {
  private:
   enum class Progress : uint8_t { not_stored, unknown, applied };
 
+  struct AliasState {
+    AliasWrites writes;
+    // The other mutations of the request. `mutations_` has them and the copies of `writes`.
+    AliasWrites::MutationList direct_mutations;
+  };
+
+  // Adds the copies of the mutations of aliases, for the tables in `converted_metadata_`.
+  Task<Result<>> expand_aliases();
   Task<> merge_mutations();
   // Errors: invalid_argument: a value's timestamp is at or below the floor of its table.
   Task<Result<>> check_timestamp_floors() const;
@@ -70,7 +79,8 @@ class MutationSet {
   size_t remaining_bytes_ = services_.options.max_write_bytes;
   replication::RequestOptions options_;
   absl::InlinedVector<TableMutation, 1> mutations_;
-  // Owns the tables and the replica maps of converted mutations.
+  std::unique_ptr<AliasState> aliases_;  // Null unless the request writes through an alias.
+  // Owns the tables and the replica maps of converted mutations, and of the copies for aliases.
   std::shared_ptr<const cluster::ClusterMetadata> converted_metadata_;
   absl::InlinedVector<Uuid, 1> leased_tables_;
   // Of each of `mutations_`, over all calls of write_all_mutations().

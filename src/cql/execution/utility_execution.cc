@@ -63,8 +63,8 @@ Result<> check_statement_age(MonotonicTime arrival_time, Duration max_age) {
 Result<> check_client_is_waiting(Session& session) {
   if (!std::atomic_ref(session.has_input_ended).load()) return {};
   return make_error(ErrorCode::unavailable,
-                    "the connection was closed before the DROP or TRUNCATE was proposed; it was "
-                    "not applied");
+                    "the connection was closed before the DROP, TRUNCATE or ALTER ALIAS was "
+                    "proposed; it was not applied");
 }
 
 Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement& statement,

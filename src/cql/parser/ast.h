@@ -168,8 +168,10 @@ struct DescribeStatement {
     table,
     types,
     type,
+    aliases,
+    alias,
     functions,  // Or aggregates; the list is always empty.
-    any_object  // DESCRIBE name: a keyspace or a table.
+    any_object  // DESCRIBE name: a keyspace, a table, an alias or a type.
   };
 
   Subject subject = Subject::cluster;

@@ -20,6 +20,8 @@ constexpr std::pair<std::string_view, Subject> kDescribeSubjects[] = {
     {"columnfamily", Subject::table},
     {"types", Subject::types},
     {"type", Subject::type},
+    {"aliases", Subject::aliases},
+    {"alias", Subject::alias},
     {"functions", Subject::functions},
     {"aggregates", Subject::functions},
 };
@@ -47,6 +49,7 @@ DescribeStatement parse_describe(ParseCursor& cursor) {
       break;
     case Subject::table:
     case Subject::type:
+    case Subject::alias:
     case Subject::any_object:
       describe.target = cursor.expect_qualified_name("the name of an object");
       break;

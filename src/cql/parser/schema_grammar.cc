@@ -19,7 +19,7 @@ constexpr std::pair<std::string_view, std::string_view> kUnsupportedObjects[] = 
     {"service_level", "service levels"},
 };
 
-enum class ObjectKind : uint8_t { keyspace, table, type };
+enum class ObjectKind : uint8_t { keyspace, table, type, alias };
 
 bool accept_table_keyword(ParseCursor& cursor) {
   return cursor.accept_syntax("table") || cursor.accept_syntax("columnfamily");
@@ -30,10 +30,11 @@ ObjectKind parse_object_kind(ParseCursor& cursor) {
     return ObjectKind::keyspace;
   if (accept_table_keyword(cursor)) return ObjectKind::table;
   if (cursor.accept_syntax("type")) return ObjectKind::type;
+  if (cursor.accept_syntax("alias")) return ObjectKind::alias;
   for (const auto& [syntax, feature] : kUnsupportedObjects) {
     if (cursor.is_at(syntax)) cursor.refuse_feature(feature);
   }
-  cursor.fail_expecting("KEYSPACE, TABLE or TYPE");
+  cursor.fail_expecting("KEYSPACE, TABLE, TYPE or ALIAS");
   return {};
 }
 
@@ -47,6 +48,7 @@ bool accept_condition(ParseCursor& cursor, std::string_view condition) {
 QualifiedName parse_object_name(ParseCursor& cursor, ObjectKind kind) {
   if (kind == ObjectKind::keyspace)
     return {.keyspace = cursor.expect_identifier("a keyspace name")};
+  if (kind == ObjectKind::alias) return cursor.expect_qualified_name("an alias name");
   return cursor.expect_qualified_name(kind == ObjectKind::table ? "a table name" : "a type name");
 }
 
@@ -237,6 +239,18 @@ AlterType parse_alter_type(ParseCursor& cursor, QualifiedName target) {
   return change;
 }
 
+// Parses FOR table [ALSO WRITE table, ...].
+std::vector<QualifiedName> parse_alias_tables(ParseCursor& cursor) {
+  cursor.expect_syntax("for");
+  std::vector<QualifiedName> tables = {parse_object_name(cursor, ObjectKind::table)};
+  if (!cursor.accept_syntax("also")) return tables;
+  cursor.expect_syntax("write");
+  do {
+    tables.push_back(parse_object_name(cursor, ObjectKind::table));
+  } while (cursor.accept_syntax(","));
+  return tables;
+}
+
 // The words after CREATE, ALTER or DROP, through the object's name.
 struct StatementHead {
   ObjectKind kind;
@@ -253,6 +267,9 @@ SchemaStatement parse_create(ParseCursor& cursor) {
   auto [kind, is_conditional, target] = parse_statement_head(cursor, "not exists");
   if (kind == ObjectKind::table) return {parse_create_table(cursor, target), is_conditional};
   if (kind == ObjectKind::type) return {parse_create_type(cursor, target), is_conditional};
+  if (kind == ObjectKind::alias) {
+    return {CreateAlias{target, parse_alias_tables(cursor)}, is_conditional};
+  }
   return {CreateKeyspace{target.keyspace}, is_conditional, parse_with_clause(cursor)};
 }
 
@@ -260,6 +277,9 @@ SchemaStatement parse_alter(ParseCursor& cursor) {
   auto [kind, is_conditional, target] = parse_statement_head(cursor, "exists");
   if (kind == ObjectKind::table) return {parse_alter_table(cursor, target), is_conditional};
   if (kind == ObjectKind::type) return {parse_alter_type(cursor, target), is_conditional};
+  if (kind == ObjectKind::alias) {
+    return {AlterAlias{target, parse_alias_tables(cursor)}, is_conditional};
+  }
   return {AlterKeyspace{target.keyspace}, is_conditional, parse_with_clause(cursor)};
 }
 
@@ -267,6 +287,7 @@ SchemaStatement parse_drop(ParseCursor& cursor) {
   auto [kind, is_conditional, target] = parse_statement_head(cursor, "exists");
   if (kind == ObjectKind::table) return {DropTable{target}, is_conditional};
   if (kind == ObjectKind::type) return {DropType{target}, is_conditional};
+  if (kind == ObjectKind::alias) return {DropAlias{target}, is_conditional};
   return {DropKeyspace{target.keyspace}, is_conditional};
 }
 

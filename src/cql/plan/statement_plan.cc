@@ -89,11 +89,11 @@ class StatementCompiler {
     uses_schema_ = uses_schema_ || !is_system_keyspace(keyspace_name);
     const KeyspaceSchema* keyspace = find_keyspace(keyspace_name);
     if (keyspace == nullptr) return make_invalid_error("keyspace {} does not exist", keyspace_name);
-    const auto table = keyspace->tables.find(name.name);
-    if (table == keyspace->tables.end() || name.name == kBatchLogTableName) {
+    auto table = keyspace->find_table_or_alias(name.name);
+    if (table == nullptr || name.name == kBatchLogTableName) {
       return make_invalid_error("table {}.{} does not exist", keyspace_name, name.name);
     }
-    return TermCompiler(*keyspace, *plan_.tables.emplace_back(table->second), plan_.markers);
+    return TermCompiler(*keyspace, *plan_.tables.emplace_back(std::move(table)), plan_.markers);
   }
 
   template <typename Modification>
@@ -105,6 +105,13 @@ class StatementCompiler {
     Result<ModificationPlan> plan = compile_modification(statement, compiler);
     if (plan && !(compiler.get_inputs().empty() && compiler.get_aggregates().empty())) {
       return make_invalid_error("a written value cannot refer to a column or an aggregate");
+    }
+    // The elements of a list have other identifiers in each table of an alias.
+    if (plan && plan->needs_current_lists && plan->table->is_alias()) {
+      return make_invalid_error(
+          "a list element cannot be changed by index or removed by value through alias {}.{}; "
+          "assign the whole list, or use a set or a map",
+          plan->table->keyspace, plan->table->name);
     }
     if (plan) RETURN_IF_ERROR(record_terms(compiler));
     return plan;

@@ -102,6 +102,14 @@ std::string format_create_table(const TableSchema& table, bool includes_internal
                      format_table_elements(table), fmt::join(clauses, "\n    AND "));
 }
 
+std::string format_create_alias(const TableSchema& alias) {
+  const std::span<const std::string> tables = alias.target_tables;
+  return fmt::format("CREATE ALIAS {} FOR {}{}{};",
+                     format_qualified_name(alias.keyspace, alias.name),
+                     format_identifier(tables[0]), tables.size() > 1 ? " ALSO WRITE " : "",
+                     join_items(tables.subspan(1), ", ", format_identifier));
+}
+
 class Describer {
  public:
   Describer(const DescribeStatement& statement, const DescribeContext& context)
@@ -116,6 +124,7 @@ class Describer {
       case Subject::keyspaces:
       case Subject::tables:
       case Subject::types:
+      case Subject::aliases:
       case Subject::functions:
         add_name_rows();
         return DescribeResult{{"keyspace_name", "type", "name"}, std::move(rows_)};
@@ -155,7 +164,7 @@ class Describer {
     rows_.push_back({format_identifier(keyspace), std::string(kind), format_identifier(name)});
   }
 
-  // With a current keyspace, the lists of tables and types cover only that one.
+  // With a current keyspace, the lists of tables, aliases and types cover only that one.
   void add_name_rows() {
     for (const auto& [name, keyspace] : list_keyspaces(true)) {
       if (statement_.subject == Subject::keyspaces) add_row(name, "keyspace", name);
@@ -166,6 +175,8 @@ class Describer {
         }
       } else if (statement_.subject == Subject::types) {
         for (const auto& entry : keyspace->user_types) add_row(name, "type", entry.first);
+      } else if (statement_.subject == Subject::aliases) {
+        for (const auto& entry : keyspace->aliases) add_row(name, "alias", entry.first);
       }
     }
   }
@@ -182,6 +193,10 @@ class Describer {
   void add_table(const TableSchema& table) {
     add_definition(table.keyspace, "table", table.name,
                    format_create_table(table, statement_.includes_internals));
+  }
+
+  void add_alias(const TableSchema& alias) {
+    add_definition(alias.keyspace, "alias", alias.name, format_create_alias(alias));
   }
 
   void add_type(const CqlType& type) {
@@ -206,6 +221,7 @@ class Describer {
     for (const auto& entry : keyspace.tables) {
       if (entry.first != kBatchLogTableName) add_table(*entry.second);
     }
+    for (const auto& entry : keyspace.aliases) add_alias(*entry.second);
   }
 
   Result<void> add_definition_rows() {
@@ -222,12 +238,19 @@ class Describer {
       }
     }
     ASSIGN_OR_RETURN(const KeyspaceSchema* keyspace, get_target_keyspace());
-    const auto table = keyspace->tables.find(target.name);
+    const auto table = keyspace->find_table_or_alias(target.name);
     const auto type = keyspace->user_types.find(target.name);
     if (subject == Subject::keyspace || subject == Subject::only_keyspace) {
       add_keyspace(*keyspace);
-    } else if (subject != Subject::type && table != keyspace->tables.end()) {
-      add_table(*table->second);
+    } else if (subject != Subject::type && table != nullptr && table->is_alias()) {
+      // Only its table shows the columns.
+      if (subject != Subject::alias) add_table(*keyspace->tables.at(table->target_tables[0]));
+      add_alias(*table);
+    } else if (subject == Subject::alias) {
+      return make_error(ErrorCode::invalid_argument, "alias {}.{} does not exist", keyspace->name,
+                        target.name);
+    } else if (subject != Subject::type && table != nullptr) {
+      add_table(*table);
     } else if (subject != Subject::table && type != keyspace->user_types.end()) {
       add_type(type->second);
     } else {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/alias.h"
 #include "runtime/scheduler.h"
 
 namespace widecore::cql {
@@ -15,7 +16,7 @@ std::vector<const TableSchema*> select_tables(const Schema& schema,
   std::vector<const TableSchema*> tables;
   for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
     if (!key_prefix.empty() && key_prefix[0] != keyspace_name) continue;
-    for (const auto& [name, table] : keyspace->tables) {
+    for (const auto& [name, table] : list_tables_and_aliases(*keyspace)) {
       if (name == kBatchLogTableName || (key_prefix.size() > 1 && key_prefix[1] != name)) continue;
       tables.push_back(table.get());
     }

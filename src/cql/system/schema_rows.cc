@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cql/system/system_schema.h"
+#include "model/alias.h"
 #include "model/compression_option.h"
 #include "model/table_options.h"
 
@@ -33,6 +34,19 @@ void write_type_row(SystemRowWriter& writer, const CqlType& type) {
   std::vector<std::string> field_types(type.parameters.size());
   std::ranges::transform(type.parameters, field_types.begin(), format_type);
   writer.set_elements("field_types", field_types);
+}
+
+void write_alias_row(SystemRowWriter& writer, const KeyspaceSchema& keyspace,
+                     const TableSchema& alias) {
+  writer.add_row();
+  writer.set_value("keyspace_name", alias.keyspace);
+  writer.set_value("alias_name", alias.name);
+  writer.set_value("read_table", alias.target_tables[0]);
+  writer.set_elements("written_tables", alias.target_tables);
+  std::vector<std::string> loading_tables = alias.target_tables;
+  std::erase_if(loading_tables,
+                [&](const std::string& name) { return !keyspace.tables.at(name)->is_loading; });
+  writer.set_elements("loading_tables", loading_tables);
 }
 
 void write_ignored_option(SystemRowWriter& writer, std::string_view name,
@@ -101,7 +115,7 @@ bool is_large_schema(const Schema& schema) {
   constexpr size_t kMaxObjectCount = 200;
   size_t object_count = 0;
   for (const auto& [name, keyspace] : schema.keyspaces) {
-    object_count += 1 + keyspace->user_types.size();
+    object_count += 1 + keyspace->user_types.size() + keyspace->aliases.size();
     for (const auto& entry : keyspace->tables) {
       if (object_count > kMaxObjectCount) break;
       object_count += entry.second->columns.size();
@@ -127,11 +141,21 @@ std::vector<SystemRow> list_schema_rows(const Schema& schema, const Schema& syst
     } else if (table.name == "types") {
       visit_matching_entries(keyspace->user_types, key_prefix, 1,
                              [&](const CqlType& type) { write_type_row(writer, type); });
+    } else if (table.name == "aliases") {
+      visit_matching_entries(keyspace->aliases, key_prefix, 1, [&](const auto& alias) {
+        write_alias_row(writer, *keyspace, *alias);
+      });
     } else if (table.name == "tables" || table.name == "columns") {
       const auto write_rows = table.name == "tables" ? write_table_row : write_column_rows;
-      visit_matching_entries(keyspace->tables, key_prefix, 1, [&](const auto& described) {
-        if (described->name != kBatchLogTableName) write_rows(writer, *described);
-      });
+      // Drivers see an alias as a table.
+      if (key_prefix.size() > 1) {
+        const auto described = keyspace->find_table_or_alias(key_prefix[1]);
+        if (described && described->name != kBatchLogTableName) write_rows(writer, *described);
+        continue;
+      }
+      for (const auto& [described_name, described] : list_tables_and_aliases(*keyspace)) {
+        if (described_name != kBatchLogTableName) write_rows(writer, *described);
+      }
     }
   }
   return writer.release_rows();

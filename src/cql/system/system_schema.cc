@@ -45,6 +45,9 @@ constexpr std::string_view kTableDefinitions[] = {
     "system_schema.columns ({column_columns})",
     "system_schema.types (keyspace_name text, type_name text, field_names frozen<list<text>>, "
     "field_types frozen<list<text>>, PRIMARY KEY (keyspace_name, type_name))",
+    "system_schema.aliases (keyspace_name text, alias_name text, read_table text, "
+    "written_tables frozen<list<text>>, loading_tables frozen<list<text>>, "
+    "PRIMARY KEY (keyspace_name, alias_name))",
     "system_schema.dropped_columns (keyspace_name text, table_name text, column_name text, "
     "dropped_time timestamp, kind text, type text, "
     "PRIMARY KEY (keyspace_name, table_name, column_name))",

@@ -161,6 +161,26 @@ Task<Result<>> WriteCoordinator::coordinate_write(const ReplicaMap& replica_map,
   return execute_write(replica_map, mutation, options);
 }
 
+// A change is acknowledged once all nodes have it, which the local gate excludes, or else once its
+// leases have expired.
+Task<Result<>> WriteCoordinator::confirm_definition(PartitionKey key, RequestOptions options) {
+  const std::shared_ptr<const ReplicaMap> map = directory_.find_replica_map(key.table_id);
+  if (map == nullptr) {
+    co_return make_error(ErrorCode::stale_metadata, "table id {} was dropped or truncated",
+                         key.table_id);
+  }
+  ReplicaPlan plan;
+  CO_RETURN_IF_ERROR(planner_.plan_request(*map, key, options, Operation::write, plan));
+  const SchemaLeases::Write write{*map, key, plan, options};
+  if (schema_leases_.try_use_lease(write)) co_return Result<>();
+  Result<bool> has_lease = co_await schema_leases_.acquire_lease(write);
+  if (!has_lease) co_return metrics_.report_failure(std::move(has_lease.error()));
+  if (*has_lease) co_return Result<>();
+  co_return metrics_.report_failure(
+      {ErrorCode::timeout, "no majority of the replicas has confirmed the table's definition",
+       plan.quorum.describe_failure(/*is_write=*/true).replicas});
+}
+
 Task<Result<>> WriteCoordinator::store_repaired_mutation(Mutation mutation, MutationStamp stamp) {
   if (cluster_.get_metadata() == nullptr) {
     co_return make_error(ErrorCode::not_ready, "the node has not loaded its metadata yet");

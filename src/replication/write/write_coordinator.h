@@ -32,6 +32,8 @@ class WriteCoordinator {
 
   Task<Result<>> coordinate_write(const ReplicaMap& replica_map, Mutation mutation,
                                   RequestOptions options);
+  // This one may be called on any core.
+  Task<Result<>> confirm_definition(PartitionKey key, RequestOptions options);
   Task<Result<>> store_repaired_mutation(Mutation mutation, MutationStamp stamp);
 
  private:

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "server/admin/confirm_disks_command.h"
+#include "server/alias_switch.h"
 
 namespace widecore::server {
 
@@ -22,6 +23,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_recover_metadata_quorum_command(),
       make_flush_command(),
       make_compact_command(),
+      make_prepare_switch_command(),
       make_repair_command(),
       make_compare_replicas_command(),
       make_reset_purge_fence_command(),

@@ -27,8 +27,13 @@ inline Result<std::vector<TableId>> select_tables(const Schema& schema,
   if (keyspace == nullptr) {
     return make_error(ErrorCode::not_found, "keyspace '{}' does not exist", *keyspace_name);
   }
+  // An alias selects the tables that it writes.
+  const auto named = table_name ? keyspace->find_table_or_alias(*table_name) : nullptr;
   for (const auto& [name, table] : keyspace->tables) {
-    if (!table_name || name == *table_name) table_ids.push_back(table->table_id);
+    if (!table_name || name == *table_name ||
+        (named != nullptr && std::ranges::count(named->target_tables, name) != 0)) {
+      table_ids.push_back(table->table_id);
+    }
   }
   if (!table_ids.empty()) return table_ids;
   return make_error(ErrorCode::not_found, "keyspace '{}' has no matching table", keyspace->name);

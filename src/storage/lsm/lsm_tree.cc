@@ -150,6 +150,11 @@ Task<Result<>> LsmTree::compact_all() {
   co_return {};
 }
 
+Task<Result<>> LsmTree::compact_table(TableId table_id) {
+  const Semaphore::Permit permit = co_await full_compaction_mutex_.acquire();
+  co_return co_await compactor_->compact_table(table_id);
+}
+
 // If the commit fails, the next read of the block reports it again.
 Task<> LsmTree::discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan span) {
   if (!pending_discards_.emplace(salt, span.first, span.last).second) co_return;

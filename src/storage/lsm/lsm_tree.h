@@ -57,6 +57,7 @@ class LsmTree {
   Task<> wait_until_idle();
   // Merges the present runs of each table into one. Errors: corruption, disk_full, io_error.
   Task<Result<>> compact_all();
+  Task<Result<>> compact_table(TableId table_id);
   // Durably discards the table's data, and any that is committed for it until the next restart.
   Task<Result<>> drop_table(TableId table_id) { return versions_.drop_table(table_id); }
 

@@ -71,6 +71,10 @@ class CachePolicy {
     node.state_.was_read = true;
     ++epoch_progress_;
   }
+  void set_read_count(Node& node, uint8_t read_count) const {
+    node.state_.read_count = read_count;
+    node.state_.epoch = epoch_;
+  }
   // Writes end an epoch too, so that growing entries are trimmed.
   void record_write(size_t size_bytes) { epoch_written_bytes_ += size_bytes; }
   // Adds the node of a key that was just missed. `node.hash` must be set.

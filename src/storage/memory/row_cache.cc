@@ -329,10 +329,38 @@ Task<> RowCache::visit_links(absl::FunctionRef<bool(Entry*&)> visit_link) {
   }
 }
 
+RowCache::PartitionUse RowCache::describe_use(const Entry& entry) const {
+  return {entry.get_key(), policy_.get_read_count(entry), entry.heads.get_group_component_count(),
+          entry.get_memory_bytes()};
+}
+
 Task<> RowCache::visit_partitions(absl::FunctionRef<void(const PartitionUse&)> visit_partition) {
   co_await visit_links([&](const Entry* entry) {
-    visit_partition({entry->get_key(), policy_.get_read_count(*entry),
-                     entry->heads.get_group_component_count()});
+    visit_partition(describe_use(*entry));
+    return false;
+  });
+}
+
+bool RowCache::visit_buckets(size_t first_bucket, size_t bucket_count,
+                             absl::FunctionRef<void(const PartitionUse&)> visit_partition) const {
+  const size_t end_bucket = std::min(first_bucket + bucket_count, buckets_.size());
+  for (size_t bucket = first_bucket; bucket < end_bucket; ++bucket) {
+    for (const Entry* entry = buckets_[bucket]; entry != nullptr; entry = entry->next_in_bucket) {
+      visit_partition(describe_use(*entry));
+    }
+  }
+  return first_bucket < end_bucket;
+}
+
+void RowCache::raise_read_count(const HashedKey& key, uint8_t read_count) {
+  Entry* const entry = find_link(key);
+  if (entry == nullptr) return;
+  policy_.set_read_count(*entry, std::max(read_count, policy_.get_read_count(*entry)));
+}
+
+Task<> RowCache::reset_read_counts(TableId table_id) {
+  co_await visit_links([&](Entry* entry) {
+    if (entry->get_key().table_id == table_id) policy_.set_read_count(*entry, 0);
     return false;
   });
 }

@@ -32,6 +32,7 @@ class RowCache {
     PartitionKey key;
     uint8_t read_count = 0;             // At most CachePolicy::kMaxReadCount.
     uint8_t group_component_count = 0;  // Not 0 if it is large and has grouped reads.
+    size_t memory_bytes = 0;
   };
 
   // The hash table is sized once, for `max_capacity_bytes`, which is also the first capacity.
@@ -79,6 +80,14 @@ class RowCache {
 
   // Yields, and may omit the partitions that are added meanwhile.
   Task<> visit_partitions(absl::FunctionRef<void(const PartitionUse&)> visit_partition);
+  // Visits the partitions of the hash buckets from `first_bucket` on, at most `bucket_count` of
+  // them. Returns false if there is no such bucket.
+  bool visit_buckets(size_t first_bucket, size_t bucket_count,
+                     absl::FunctionRef<void(const PartitionUse&)> visit_partition) const;
+  // Makes the partition, if it is cached, rank at least as if it had been read so often.
+  void raise_read_count(const HashedKey& key, uint8_t read_count);
+  // Makes the partitions of a table that is no longer read the first to be evicted. It yields.
+  Task<> reset_read_counts(TableId table_id);
 
   // If anything was evicted since the previous call, compresses the small partitions of the main
   // queue that are cold. It yields.
@@ -94,6 +103,7 @@ class RowCache {
   void set_capacity(size_t capacity_bytes) {
     policy_.set_capacity(capacity_bytes - std::min(capacity_bytes, get_table_bytes()));
   }
+  size_t get_capacity_bytes() const { return policy_.get_capacity_bytes(); }
   bool is_over_capacity() const {
     return get_partition_count() != 0 && policy_.get_memory_bytes() > policy_.get_capacity_bytes();
   }
@@ -135,6 +145,7 @@ class RowCache {
   // Returns the pointer that refers to the entry, or the null that ends its bucket.
   Entry*& find_link(const HashedKey& key);
   const Entry* find_entry_by_hash(uint64_t hash) const;
+  PartitionUse describe_use(const Entry& entry) const;
   bool should_split(const Entry& entry) const;
   // `replacement` may be null. The caller then calls update_size().
   static void replace_entry(Entry*& entry, Entry* replacement);

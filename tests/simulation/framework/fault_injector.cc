@@ -24,6 +24,7 @@ int get_max_count_per_seed(FaultKind kind) {
   if (kind == clock_step || kind == large_partition_copy) return 2;
   if (kind == suspension || kind == write_overload || kind == disk_exhaustion || kind == disk_clone)
     return 3;
+  if (kind == alias_refresh) return 4;
   return kind == table_change ? 6 : std::numeric_limits<int>::max();
 }
 
@@ -60,6 +61,7 @@ Result<> FaultInjector::advance_round() {
     return step_clocks(*this, cluster_, settings_);
   }
   if (kind == FaultKind::legacy_key_move) return legacy_key_move_.run_move();
+  if (kind == FaultKind::alias_refresh) return alias_refresh_.run_steps();
   if (kind == FaultKind::address_reuse) return addresses_.reuse_address();
   if (kind == FaultKind::cancelled_replacement)
     return cancel_replacement(*this, cluster_, settings_);

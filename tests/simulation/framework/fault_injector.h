@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulation/framework/address_injector.h"
+#include "simulation/framework/alias_refresh.h"
 #include "simulation/framework/cold_key_workload.h"
 #include "simulation/framework/disk_loss_injector.h"
 #include "simulation/framework/legacy_key_move.h"
@@ -52,6 +53,8 @@ class FaultInjector {
   TopologyOperator& get_topology_operator() { return topology_operator_; }
   LegacyKeyMove& get_legacy_key_move() { return legacy_key_move_; }
   const LegacyKeyMove& get_legacy_key_move() const { return legacy_key_move_; }
+  AliasRefresh& get_alias_refresh() { return alias_refresh_; }
+  const AliasRefresh& get_alias_refresh() const { return alias_refresh_; }
   Workload& get_workload() { return workload_; }
   History& get_history() { return workload_.get_history(); }
   ColdKeyWorkload& get_cold_keys() { return cold_keys_; }
@@ -87,6 +90,7 @@ class FaultInjector {
   DiskLossInjector disk_losses_{*this, cluster_, workload_, settings_};
   TableChanger table_changer_;
   LegacyKeyMove legacy_key_move_{*this, cluster_, settings_};
+  AliasRefresh alias_refresh_{*this, cluster_, settings_};
   AddressInjector addresses_{*this, cluster_, settings_};
 };
 

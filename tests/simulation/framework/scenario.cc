@@ -46,6 +46,8 @@ class Scenario {
     if (!workload_.get_verdict()) return workload_.get_verdict();
     if (!faults_.get_legacy_key_move().get_verdict())
       return faults_.get_legacy_key_move().get_verdict();
+    if (!faults_.get_alias_refresh().get_verdict())
+      return faults_.get_alias_refresh().get_verdict();
     return inserts_.get_verdict() ? cold_keys_.get_verdict() : inserts_.get_verdict();
   }
 
@@ -61,6 +63,8 @@ class Scenario {
     if (settings_.has_inserts()) RETURN_IF_ERROR(check_inserts());
     RETURN_IF_ERROR(retry_until_success(
         "moved legacy keys", [this] { return faults_.get_legacy_key_move().check_moved_rows(); }));
+    RETURN_IF_ERROR(retry_until_success(
+        "rows of the alias", [this] { return faults_.get_alias_refresh().check_all_rows(); }));
     read_coverage_probes();
     return check_snapshots();
   }

@@ -13,7 +13,7 @@ namespace {
 double get_fault_probability(FaultKind kind) {
   using enum FaultKind;
   if (kind == write_overload || kind == batch_outage || kind == disk_clone) return 0.1;
-  if (kind == large_partition_copy || kind == legacy_key_move) return 0.1;
+  if (kind == large_partition_copy || kind == legacy_key_move || kind == alias_refresh) return 0.1;
   // It is injected only in seeds with topology changes and without disk losses.
   if (kind == cancelled_replacement) return 0.8;
   if (kind == address_change || kind == address_reuse) return 0.25;
@@ -49,6 +49,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "schema_change",
       "table_change",
       "legacy_key_move",
+      "alias_refresh",
       "hot_partition",
       "write_overload",
       "batch_outage",
@@ -138,7 +139,8 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
         !settings.has_topology_changes() && !faults.is_exact)
       continue;
     Random clock_random(Random{random}());
-    Random& other_random = kind == FaultKind::clock_step ? clock_random : random;
+    Random& other_random =
+        kind == FaultKind::clock_step || kind == FaultKind::alias_refresh ? clock_random : random;
     Random& kind_random = is_address_fault(kind) ? address_random : other_random;
     if ((kind_random.draw_bool(get_fault_probability(kind)) || faults.is_exact) &&
         std::ranges::count(faults.kinds, kind) > 0) {

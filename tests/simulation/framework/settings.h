@@ -33,6 +33,7 @@ enum class FaultKind : uint8_t {
   schema_change,
   table_change,     // See TableChanger.
   legacy_key_move,  // See LegacyKeyMove.
+  alias_refresh,    // See AliasRefresh.
   hot_partition,
   write_overload,
   batch_outage,  // See stop_nodes_during_batches().

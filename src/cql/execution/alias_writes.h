@@ -1,0 +1,38 @@
+#pragma once
+
+#include "cql/execution/execution_services.h"
+
+namespace widecore::cluster {
+class ClusterMetadata;
+}
+
+namespace widecore::cql {
+
+// The mutations that one request writes through aliases. See docs/internals/aliases.md.
+class AliasWrites {
+ public:
+  using MutationList = absl::InlinedVector<TableMutation, 1>;
+
+  // The table of `mutation` is an alias, and must outlive this object.
+  void add_mutation(const TableMutation& mutation) { mutations_.push_back(mutation); }
+  bool has_one_partition() const;
+
+  // Appends a copy of each mutation to `output`, for each table that its alias writes in
+  // `metadata`. The copies point into `metadata` and `arena`. With `writes_all_columns`, as for
+  // INSERT JSON, a column that was added since is a conflict.
+  // Errors: conflict: an alias was dropped, or a mutation would have another meaning.
+  Task<Result<>> append_copies(const cluster::ClusterMetadata& metadata, bool writes_all_columns,
+                               ValueArena& arena, MutationList& output);
+
+  // Call when the last copies are stored. Succeeds if no change of their aliases was acknowledged
+  // before that. Errors: those of Coordinator::confirm_definition().
+  Task<Result<>> confirm_definitions(replication::Coordinator& coordinator,
+                                     replication::RequestOptions options) const;
+
+ private:
+  MutationList mutations_;
+  // For each alias, one written key of the table that it reads.
+  absl::InlinedVector<PartitionKey, 1> confirmation_keys_;
+};
+
+}  // namespace widecore::cql

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+
+#include "model/schema.h"
+
+// An alias is a name that reads one table and writes one or more of the same keyspace. It is stored
+// as a copy of the definition of the table that it reads, with its own name and uuid, so a SELECT
+// is compiled and executed exactly as for that table. Its version is the greatest of its tables.
+// See docs/internals/aliases.md.
+namespace widecore {
+
+inline constexpr size_t kMaxAliasTableCount = 4;
+
+// Returns the definition of an alias of `keyspace` with the given TableSchema::target_tables.
+// Errors: invalid_argument: a table is absent, repeated or unsuitable, or differs from the first.
+Result<TableSchema> define_alias(const KeyspaceSchema& keyspace, std::string name, Uuid uuid,
+                                 std::vector<std::string> target_tables);
+// Checks that `old_alias` and `new_alias` each write the table that the other reads. Nodes use both
+// during the change. Errors: invalid_argument.
+Result<> check_alias_transition(const TableSchema& old_alias, const TableSchema& new_alias);
+// Defines the aliases again whose tables have changed. Errors: those of define_alias().
+Result<> refresh_aliases(KeyspaceSchema& keyspace);
+
+// Returns the alias that writes the table `table_name`, or nullptr. A table has at most one.
+const TableSchema* find_alias_of_table(const KeyspaceSchema& keyspace, std::string_view table_name);
+// Returns all that clients see as tables, and the batch log.
+NameMap<std::shared_ptr<const TableSchema>> list_tables_and_aliases(const KeyspaceSchema& keyspace);
+
+// Returns gc_grace_seconds, or a value with which nothing is purged while `table` is loading.
+int32_t get_purge_grace_seconds(const TableSchema& table);
+
+// Returns `partition` of `source` with the column ids of `target`, or nothing if `target` lacks a
+// written column with the same name and type. The primary keys must be equal.
+std::optional<ByteBuffer> convert_column_ids(const TableSchema& source, const TableSchema& target,
+                                             Bytes partition);
+// Whether the primary key columns differ at most in their ids.
+bool have_equal_primary_keys(const TableSchema& left, const TableSchema& right);
+
+}  // namespace widecore
