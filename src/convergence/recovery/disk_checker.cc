@@ -132,7 +132,7 @@ void DiskChecker::compare_position(const std::optional<DiskPosition>& witnessed,
 
 // The witness forgets its evidence once it has the response, so the loss is saved first.
 // Without a loss the save may fail: peers may need a pull from this disk, which must be checked for
-// that even if it is full. If no later save succeeds, the next start counts as a rollback.
+// that even if it is full.
 Task<Result<DiskPosition>> DiskChecker::handle_observation(rpc::Endpoint source,
                                                            ObservationRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));
@@ -140,7 +140,6 @@ Task<Result<DiskPosition>> DiskChecker::handle_observation(rpc::Endpoint source,
   compare_position(witnessed, request.epoch, format_socket_address(source.address));
   if (!witnessed || witnessed->boot_id != context_.state.boots.back().boot_id) {
     retain_witnessed_boots(source.host_id, witnessed ? witnessed->boot_id : 0);
-    context_.state.is_last_boot_witnessed = true;
     const Result<> committed = co_await commit_losses();
     if (context_.has_total_loss()) CO_RETURN_IF_ERROR(committed);
   }

@@ -29,7 +29,7 @@ bool has_reached_positions(const LogPositions& positions, const LogPositions& re
 void RecoveryState::start_boot(uint64_t boot_id, const LogPositions& log_positions) {
   if (!boots.empty()) boots.back().log_positions = log_positions;
   const uint64_t boot_number = boots.empty() ? 1 : boots.back().boot_number + 1;
-  if (!std::exchange(is_last_boot_witnessed, false) && !boots.empty()) boots.pop_back();
+  if (!std::exchange(is_last_boot_witnessed, true) && !boots.empty()) boots.pop_back();
   boots.push_back({boot_id, boot_number, log_positions});
   if (boots.size() > kMaxBootCount) {
     std::set<uint64_t> known_ids;

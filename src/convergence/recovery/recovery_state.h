@@ -112,8 +112,8 @@ struct RecoveryState {
   std::map<NodeId, DiskPosition> witnessed_positions;
   // The last Transition::plan_epoch whose gained ranges were added to `losses`.
   MetadataEpoch copying_plan_epoch;
-  // False until a witness is told of the last boot. Such a boot is not kept, so that a crash loop
-  // does not evict the boots that witnesses know.
+  // Only releases up to 0.3.0 save false, until a witness is told of the last boot. Such a boot is
+  // not kept, because its number does not show whether it had recorded a loss.
   bool is_last_boot_witnessed = true;
   // Counts the times that gained ranges were added to `losses`. Their files bypass the commit log,
   // so its positions would not reveal a disk from before a gain.

@@ -83,10 +83,9 @@ class FullDiskBootTest : public SafetyFixture {
   }
 };
 
-TEST_F(FullDiskBootTest, KnownIssueNextStartCountsAsARollback) {
+TEST_F(FullDiskBootTest, NextStartReportsNoLoss) {
   set_capacity(1_GiB);
-  const bool has_reported_loss = restart_reports_loss();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_reported_loss), "has_reported_loss");
+  EXPECT_FALSE(restart_reports_loss());
 }
 
 TEST_F(FullDiskBootTest, StartAfterARunWithFreeSpaceReportsNoLoss) {

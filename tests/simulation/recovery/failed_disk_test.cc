@@ -177,13 +177,12 @@ TEST_F(FailedDiskTest, WritesThatAFullNodeDroppedAreCopiedAfterARestartOfTheClus
 
 TEST_F(FailedDiskTest, DroppedWritesAreCopiedFromAFullNodeThatCannotSaveItsState) {
   ASSERT_NO_FATAL_FAILURE(check_dropped_writes_are_copied(/*can_save_state=*/false));
-  // A boot that was not saved as witnessed may be a copy from before the save of a loss.
   get_disk_options().capacity_bytes = 1_GiB;
   ASSERT_OK(run_on_node(0, 0, unblock_state_file));
   machines_[0]->cut_power();
   restart_node(0);
   wait_for_recovery(0);
-  EXPECT_EQ(read_metric(0, "widecore_recovery_disk_losses_total"), 1);
+  EXPECT_EQ(read_metric(0, "widecore_recovery_disk_losses_total"), 0);
   EXPECT_EQ(read_from_store(0, "missed"), row_);
 }
 
