@@ -183,7 +183,9 @@ struct AddressResponse {
   bool is_probed_node_running = false;
   // The responder is the member that `claims` have at its address, and a restart keeps `claims`.
   bool is_confirmation = true;
-  WIDECORE_FIELDS(epoch, claims, is_probed_node_running, is_confirmation)
+  // `claims` can have several members at one address. Release 0.3.0 omits this.
+  std::optional<NodeId> responder;
+  WIDECORE_FIELDS(epoch, claims, is_probed_node_running, is_confirmation, responder)
 };
 
 // To any member, also anonymously. It answers when all its cores have the claims of both sides.

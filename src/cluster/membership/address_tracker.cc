@@ -153,7 +153,7 @@ Task<Result<AddressTracker::ProbeResult>> AddressTracker::probe_for_other_proces
     if (response) probe.peers.push_back(*peer);
     const NodeInfo* member = replica_.get_topology().find_node_by_address(peer->address);
     if (response && response->is_confirmation && member != nullptr) {
-      probe.confirming_nodes.insert(member->id);
+      probe.confirming_nodes.insert(response->responder.value_or(member->id));
     }
     ++peer;
   }
@@ -238,7 +238,8 @@ Task<Result<AddressResponse>> AddressTracker::answer_request(rpc::Endpoint sourc
   const bool is_running =
       request.probed_node && co_await is_running_elsewhere(*request.probed_node, source.address);
   co_return AddressResponse{replica_.get_epoch(), replica_.get_address_claims().list_claims(),
-                            is_running, owns_identity() && replica_.has_saved_address_claims()};
+                            is_running, owns_identity() && replica_.has_saved_address_claims(),
+                            local_node_id_};
 }
 
 Task<bool> AddressTracker::is_running_elsewhere(NodeId id, SocketAddress address) {

@@ -68,6 +68,32 @@ TEST_F(ReusedAddressTest, ConfirmationStartsAllSurvivorsAtNewAddresses) {
   EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
 }
 
+// The last claim of the empty node is for the address of node 1, and is newer than that node's.
+TEST_F(ReusedAddressTest, EmptyNodeCountsTheMemberAtItsFormerAddress) {
+  start_cluster({1, 1, 1, 1, 1});
+  write_all_keys(1);
+  const NodeId moved_id = get_node_id(2);
+  const Uuid host_id = get_topology().nodes[moved_id].host_id;
+  for (const size_t index : {1, 2}) stop_node(index);
+  simulation_.swap_addresses(*machines_[1], *machines_[2]);
+  start_node(2);
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return get_topology().nodes[moved_id].address.ip == machines_[2]->get_address(); },
+      1min));
+  machines_[2]->cut_power();
+  machines_[2]->get_disk().wipe_contents();
+  simulation_.swap_addresses(*machines_[1], *machines_[2]);
+  simulation_.swap_addresses(*machines_[2], simulation_.add_machine());
+  start_node(1);
+  simulation_.run_for(1s);
+  configuration_.host_id = host_id;
+  start_node(2);
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(2); }, 1min))
+      << first_cores_[2]->cluster->get_start_progress().get_wait_reason();
+  wait_for_recovery(2);
+  expect_stored_keys(2, 1);
+}
+
 TEST_F(ReusedAddressTest, RefusedRemovalReleasesNoMovedNode) {
   start_cluster({1, 1, 1, 1, 1});
   write_all_keys(1);
