@@ -311,6 +311,12 @@ Task<> MembershipManager::run_voter_loop() {
     }
     const auto configuration = plan_configuration_change(
         replica_.get_topology(), server.get_log().get_configuration(), get_health, is_caught_up);
+    // An entry that is not applied yet may remove the node that would get a vote.
+    if (configuration &&
+        configuration->voters.size() > server.get_log().get_configuration().voters.size() &&
+        replica_.get_epoch() < MetadataEpoch(server.get_log().get_last_index())) {
+      continue;
+    }
     if (configuration && raft_.propose_configuration(*configuration)) {
       log_info("changing the metadata group to voter_count={} learner_count={}",
                configuration->voters.size(), configuration->learners.size());

@@ -105,6 +105,28 @@ TEST_F(VoterHandoverTest, CancellationRemovesNoVoterThatReplacedALeavingNode) {
   expect_quorum_after_disk_loss({0, 1, 2, 3, 4});
 }
 
+// Each read barrier and each commit takes 300 ms. So the cancellation is in the log, but
+// uncommitted, when the replacement could get a vote. As a voter, it would be needed for the commit
+// of that promotion, and for the verification of the restarted voter.
+TEST_F(VoterHandoverTest, ReplacementGetsNoVoteAfterItsCancellation) {
+  start_with_data(3);
+  stop_node(2);
+  simulation_.set_link_delay(*machines_[1], *machines_[0], 300ms);
+  const cluster::CancelTransition cancellation{get_metadata()->get_epoch() + 1};
+  const size_t replacement = add_node(1, 2);
+  simulation_.run_for(450ms);
+  machines_[0]->spawn_task([&]() -> Task<> {
+    std::ignore = co_await first_cores_[0]->cluster->change_topology(cancellation);
+  });
+  ASSERT_TRUE(simulation_.run_until([this] { return get_topology().is_moving_data(); }, 300ms));
+  simulation_.run_for(250ms);
+  machines_[replacement]->cut_power();
+  ASSERT_TRUE(simulation_.run_until([this] { return !get_topology().is_moving_data(); }, 10s));
+  start_node(2);
+  wait_until_transition_ends();
+  EXPECT_THAT(list_nodes(/*is_voter=*/true), testing::ElementsAre(0, 1, 2));
+}
+
 TEST_F(VoterHandoverTest, LeavingNodeHasNoVoteWhenItIsRemoved) {
   replication_.replication_factor = 1;
   start_with_data(5);
