@@ -167,6 +167,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A new node took the identity of a member by its address](metadata/takeover-by-address.md)
 - [An uncommitted removal cannot be repeated beside a moved node](metadata/uncommitted-removal-beside-moved-node.md)
 - [One unresolvable seed stopped a new node](metadata/unresolvable-seed.md)
+- [A cancelled replacement got a vote](metadata/vote-after-cancellation.md)
 
 ## Migration
 
@@ -220,9 +221,11 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 - [A witness that had been down verified a rolled-back disk](recovery/absent-witness-verifies-disk.md)
 - [A blocked save stopped a witness's observations](recovery/blocked-save-stops-observations.md)
+- [A disk copy from before the detection of a rollback passed as intact](recovery/copy-from-before-a-detected-rollback.md)
 - [Recovery discarded the last copies of LOCAL_QUORUM writes](recovery/discard-ignores-local-quorum.md)
 - [Recovery discarded the last copies of writes at ONE](recovery/discard-loses-writes-at-one.md)
-- [A run on a full disk makes the next start count as a rollback](recovery/false-loss-after-full-disk-boot.md)
+- [A node exits once after a restore of a disk that an empty one had replaced](recovery/exit-of-a-copy-from-before-an-empty-disk.md)
+- [A run on a full disk made the next start count as a rollback](recovery/false-loss-after-full-disk-boot.md)
 - [Intact nodes declared a total loss after 32 restarts](recovery/false-loss-after-many-restarts.md)
 - [A rebuilt node declared all of its ranges damaged again](recovery/false-loss-after-rebuild.md)
 - [Two faults of a witness's disk keep a restarted peer from serving](recovery/faulty-witness-disk-blocks-restart.md)
@@ -333,6 +336,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 - [A new replication class changed the meaning of LOCAL_QUORUM](topology/class-change-breaks-local-quorum.md)
 - [A second change of a keyspace let one write abort every node](topology/class-change-during-transition.md)
+- [An empty node waited for the member at its former address](topology/confirmation-credited-by-address.md)
 - [A join with a higher factor waited for a suspended node](topology/copy-waits-for-suspended-node.md)
 - [Dead and suspended replicas were not counted together](topology/dead-and-suspended-replicas.md)
 - [A dead datacenter could not be removed if two keyspaces used it](topology/dead-datacenter-of-two-keyspaces.md)

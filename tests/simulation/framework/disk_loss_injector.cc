@@ -167,6 +167,9 @@ void DiskLossInjector::restore_old_disk() {
     log_info("node{} keeps its disk, because the copy precedes its removal", affected_node_);
     copy_disk(affected_node_);
   }
+  // The process that started with an empty disk has made an address claim, which the copy lacks.
+  if (old_disks_.at(affected_node_).precedes_data_loss)
+    faults_.allow_superseded_exit(affected_node_);
   log_info("restoring the old disk of node{}", affected_node_);
   get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
 }
@@ -315,6 +318,7 @@ void DiskLossInjector::damage_stopped_node(size_t node, bool may_wipe_disk) {
   if (may_wipe_disk && random_.draw_bool(0.5)) {
     log_info("wiping node{}", node);
     machine.get_disk().wipe_contents();
+    mark_copy_before_data_loss();
   } else {
     const std::string metadata_directory =
         server::get_metadata_directory(std::string(SimulatedCluster::kDataDirectory));

@@ -104,7 +104,7 @@ Result<> FaultInjector::restart_exited_nodes() {
     if (!exit_status) continue;
     // A node is refused if it has been removed, or if the node that it replaces still seems up.
     if (exit_status != 0 && !nodes_with_disk_errors_.contains(node) &&
-        !settings_.has_topology_changes()) {
+        !settings_.has_topology_changes() && superseded_nodes_.erase(node) == 0) {
       return make_error(ErrorCode::internal, "node{} exited with status {}", node, *exit_status);
     }
     cluster_.start_node(node);
