@@ -1,7 +1,7 @@
 # An example of three nodes, which has NOT been run on Kubernetes.
 # See docs/manual/operations.md#containers.
 #
-# It needs an image with the Debian package, seccomp.json as widecore.json in the seccomp directory
+# It needs the image of the Dockerfile, seccomp.json as widecore.json in the seccomp directory
 # of each kubelet, and:
 #   kubectl create secret generic widecore --from-file=password --from-file=secret
 # It has no TLS, so `widecore admin` needs --password-file and --allow-plaintext-password.
@@ -17,14 +17,17 @@ spec:
   serviceName: widecore
   replicas: 3
   podManagementPolicy: Parallel  # The cluster forms once all seeds run.
-  updateStrategy: {type: OnDelete}  # Run `widecore admin check-safe-to-stop` before each deletion.
+  # Set OnDelete for the upgrade from 0.3.0, whose pods have no preStop hook.
+  updateStrategy: {type: RollingUpdate}
   selector:
     matchLabels: {app: widecore}
   template:
     metadata:
       labels: {app: widecore}
     spec:
-      terminationGracePeriodSeconds: 30
+      # The longest wait of the preStop hook. To stop the whole cluster, delete the pods with
+      # --grace-period=30.
+      terminationGracePeriodSeconds: 86400
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -65,12 +68,18 @@ spec:
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}
+          lifecycle:
+            # The node exits once every quorum can spare it, which also ends the hook.
+            preStop:
+              exec: {command: [sh, -c, "kill -URG 1; sleep infinity"]}
           startupProbe:
             httpGet: {path: /health, port: 9180}
+            terminationGracePeriodSeconds: 30
             failureThreshold: 60
           livenessProbe:
             httpGet: {path: /health, port: 9180}
             timeoutSeconds: 5
+            terminationGracePeriodSeconds: 30
             failureThreshold: 6
           readinessProbe:
             httpGet: {path: /ready, port: 9180}

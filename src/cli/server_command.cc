@@ -2,6 +2,7 @@
 #include <map>
 
 #include "cli/commands.h"
+#include "server/automation/safe_restart.h"
 #include "server/cgroup_limits.h"
 #include "server/configuration.h"
 #include "server/configuration_reload.h"
@@ -28,16 +29,20 @@ Result<server::Configuration> load_configuration(const ServerArguments& argument
   return configuration;
 }
 
-// The signal stays pending until the runtime reads it, instead of ending the process.
-void block_hangup_signal() {
+// Earlier releases ignore this signal, whereas SIGUSR1 would end all of their nodes at once.
+constexpr int kRestartSignal = SIGURG;
+
+// They stay pending until the runtime reads them.
+void block_request_signals() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGHUP);
+  sigaddset(&signals, kRestartSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
 Result<int> run_server(const ServerArguments& arguments) {
-  block_hangup_signal();
+  block_request_signals();
   ASSIGN_OR_RETURN(const server::Configuration configuration, load_configuration(arguments));
   if (arguments.prints_configuration) {
     fmt::print("{}", server::format_configuration(configuration));
@@ -48,7 +53,10 @@ Result<int> run_server(const ServerArguments& arguments) {
                    server::fit_to_limits(configuration, server::read_cgroup_limits(), cpus));
   RuntimeOptions options = server::make_runtime_options(fitted, cpus);
   Event reload_request;
-  options.handle_hangup_signal = [&] { reload_request.set(); };
+  Event restart_request;
+  options.handle_signal = [&](int signal_number) {
+    (signal_number == kRestartSignal ? restart_request : reload_request).set();
+  };
   set_min_log_level(configuration.log_level);
   return run_runtime(options, [&]() -> Task<int> {
     if (fitted.cores != configuration.cores ||
@@ -59,6 +67,7 @@ Result<int> run_server(const ServerArguments& arguments) {
     server::Node node(configuration);
     spawn(server::serve_reload_requests(node, reload_request,
                                         [&] { return load_configuration(arguments); }));
+    spawn(server::serve_restart_request(node, restart_request));
     co_await node.run_until_terminated();
     co_return EXIT_FAILURE;
   });

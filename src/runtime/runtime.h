@@ -28,8 +28,9 @@ struct RuntimeOptions {
   Duration stall_threshold = 0us;
   // Delivers SIGTERM and SIGINT to wait_for_termination_signal().
   bool handles_signals = false;
-  // With `handles_signals`, it is called on core 0 for each SIGHUP, also before the main task.
-  std::function<void()> handle_hangup_signal;
+  // With `handles_signals`, it is called on core 0 for each SIGHUP and SIGURG, also before the main
+  // task.
+  std::function<void(int signal_number)> handle_signal;
 };
 
 // Starts one thread with an io_uring event loop for each core, runs `main_task` on core 0, and

@@ -165,6 +165,8 @@ std::vector<Setting> build_settings() {
                      "The time between commit log syncs while writes arrive steadily."),
       define_setting("repair_interval_s", &C::repair_interval_s, 0s, 8760h,
                      "The time between automatic repairs of a token range. 0 disables them."),
+      define_setting("remove_dead_node_after_s", &C::remove_dead_node_after_s, 0s, 8760h,
+                     "A node that has been down for this long is removed. 0 disables that."),
       define_setting("repair_bytes_per_second", &C::repair_bytes_per_second,
                      "The data that automatic repair compares on each core. 0 is unlimited."),
       define_setting("streaming_bytes_per_second", &C::streaming_bytes_per_second,

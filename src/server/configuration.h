@@ -82,6 +82,9 @@ struct Configuration {
   ByteSize max_replay_rate{0};
   std::chrono::microseconds min_sync_interval_us{6000};
   std::chrono::seconds repair_interval_s = std::chrono::hours(24);
+  // It restores the redundancy without an operator. It is off because a removal is irreversible and
+  // needs spare disk space; see journal/design/unattended-operation.md.
+  std::chrono::seconds remove_dead_node_after_s{0};
   ByteSize repair_bytes_per_second{0};
   ByteSize streaming_bytes_per_second{0};
   std::chrono::seconds dropped_table_retention_s = std::chrono::hours(24);

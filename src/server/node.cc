@@ -31,6 +31,7 @@
 #include "server/admin/confirm_disks_command.h"
 #include "server/admin/health.h"
 #include "server/alias_switch.h"
+#include "server/automation/dead_node_removal.h"
 #include "server/certificate_reload.h"
 #include "server/cluster_id_file.h"
 #include "server/core_redistribution.h"
@@ -319,6 +320,7 @@ Task<Result<>> Node::start() {
   purge_scheduler_ = std::make_unique<convergence::PurgeScheduler>(
       get_services().recovery->get_context(), configuration_.purge_margin_s);
   spawn(drain_after_removal());
+  spawn(SchedulingClass::system, run_dead_node_removal(*this));
   co_return Result<>();
 }
 
@@ -515,9 +517,9 @@ Task<Result<>> Node::start_serving_clients() {
 
 bool is_setting_reloadable(std::string_view name) {
   constexpr std::string_view kNames[] = {
-      "drain_timeout_ms",          "dropped_table_retention_s", "log_level",
-      "max_connections",           "max_queue_delay_ms",        "repair_bytes_per_second",
-      "slow_request_threshold_ms", "streaming_bytes_per_second"};
+      "drain_timeout_ms",         "dropped_table_retention_s", "log_level",
+      "max_connections",          "max_queue_delay_ms",        "repair_bytes_per_second",
+      "remove_dead_node_after_s", "slow_request_threshold_ms", "streaming_bytes_per_second"};
   return std::ranges::count(kNames, name) != 0;
 }
 

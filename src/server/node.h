@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "runtime/socket.h"
+#include "server/automation/automation_status.h"
 #include "server/configuration.h"
 
 namespace widecore::storage {
@@ -104,6 +105,7 @@ class Node {
   backup::BackupContext& get_backup_context() { return *backup_context_; }
   backup::DroppedTableService& get_dropped_tables() { return *dropped_tables_; }
   backup::RestoreLedger& get_restore_ledger() { return *restore_ledger_; }
+  AutomationStatus& get_automation_status() { return automation_status_; }
   const LegacyKeyMover& get_legacy_key_mover() const { return *legacy_key_mover_; }
 
  private:
@@ -137,6 +139,7 @@ class Node {
   std::unique_ptr<backup::RestoreLedger> restore_ledger_;
   std::unique_ptr<LegacyKeyMover> legacy_key_mover_;
   std::unique_ptr<CqlAcceptor> cql_acceptor_;
+  AutomationStatus automation_status_;
   Event drain_completion_;
 };
 

@@ -20,8 +20,8 @@ namespace {
 
 constexpr uint32_t kMaxCoreCount = 256;
 
-// Blocks SIGTERM, SIGINT and SIGHUP in the calling thread and in those that it starts, and makes
-// them readable from a descriptor.
+// Blocks SIGTERM, SIGINT, SIGHUP and SIGURG in the calling thread and in those that it starts, and
+// makes them readable from a descriptor.
 class ProcessSignals {
  public:
   ProcessSignals() {
@@ -30,6 +30,7 @@ class ProcessSignals {
     sigaddset(&signals, SIGTERM);
     sigaddset(&signals, SIGINT);
     sigaddset(&signals, SIGHUP);
+    sigaddset(&signals, SIGURG);
     pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
     descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   }
@@ -47,10 +48,10 @@ class ProcessSignals {
         co_await RingRequest(ring, [this](io_uring_sqe* entry) {
           io_uring_prep_poll_add(entry, descriptor_.get(), POLLIN);
         });
-      } else if (information.ssi_signo != SIGHUP) {
+      } else if (information.ssi_signo == SIGTERM || information.ssi_signo == SIGINT) {
         co_return get_current_core().termination_signal.set();
-      } else if (options.handle_hangup_signal) {
-        options.handle_hangup_signal();
+      } else if (options.handle_signal) {
+        options.handle_signal(static_cast<int>(information.ssi_signo));
       }
     }
   }

@@ -40,8 +40,9 @@ struct NodeHealth {
   int64_t wall_microseconds = 0;
   bool can_save_metadata = true;
   std::set<NodeId> unreachable_ids;  // Of HealthQuery::pinged_ids.
+  bool has_low_disk_space = false;
   WIDECORE_FIELDS(is_complete_replica, problems, version, wall_microseconds, can_save_metadata,
-                  unreachable_ids)
+                  unreachable_ids, has_low_disk_space)
 };
 
 struct HealthQuery {
@@ -126,6 +127,7 @@ Task<NodeHealth> assess_local_health(Node& node) {
   } else if (space && space->available_bytes < space->total_bytes / 100 * kMinFreeDiskPercent) {
     health.problems.push_back(
         fmt::format("has less than {}% free disk space", kMinFreeDiskPercent));
+    health.has_low_disk_space = true;
   }
   if (const size_t count = node.get_dropped_tables().count_pending_snapshots()) {
     health.problems.push_back(fmt::format("has {} pending snapshots of dropped tables", count));
@@ -179,6 +181,15 @@ Task<NodeHealth> assess_local_health(Node& node) {
   health.can_save_metadata = !cluster.has_failing_save();
   if (!health.can_save_metadata) health.problems.emplace_back("cannot save the cluster metadata");
   std::ranges::move(cluster.list_problems(), std::back_inserter(health.problems));
+  const AutomationStatus& automation = node.get_automation_status();
+  if (automation.has_announced_stop && health.is_complete_replica) {
+    health.problems.emplace_back("is about to restart");
+    health.is_complete_replica = false;
+  }
+  for (const std::string& reason :
+       {automation.restart_wait_reason, automation.removal_wait_reason}) {
+    if (!reason.empty()) health.problems.push_back(reason);
+  }
   health.wall_microseconds = get_wall_microseconds();
   co_return health;
 }
@@ -334,6 +345,29 @@ void register_health_handler(Node& node) {
         health.unreachable_ids = co_await ping_nodes(node.get_services(), *query.pinged_ids);
         co_return health;
       });
+}
+
+Task<Result<>> check_nodes_are_healthy_without(Node& node, const std::set<NodeId>& ids,
+                                               NodeId dead_id) {
+  CoreServices& services = node.get_services();
+  const std::shared_ptr<const ClusterMetadata> metadata = services.cluster->get_metadata();
+  for (const NodeId id : ids) {
+    const cluster::NodeInfo& member = metadata->get_node(id);
+    const std::string address = format_ip_address(member.address.ip);
+    const NodeHealth health = co_await query_health(node, *metadata, id);
+    if (!health.is_complete_replica || health.has_low_disk_space) {
+      co_return make_error(ErrorCode::not_ready, "{} {}", address, health.problems.front());
+    }
+    const HealthQuery query{std::set{dead_id}};
+    CO_ASSIGN_OR_RETURN(
+        const NodeHealth pinged,
+        co_await services.rpc->call(member.get_endpoint(), query,
+                                    get_monotonic_time() + kPingTimeout + kQueryTimeout));
+    if (!pinged.unreachable_ids.contains(dead_id)) {
+      co_return make_error(ErrorCode::not_ready, "{} reaches it", address);
+    }
+  }
+  co_return {};
 }
 
 Task<HealthReport> assess_health(Node& node) {

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "base/result.h"
+#include "model/placement.h"
 #include "runtime/task.h"
 
 namespace widecore::server {
@@ -26,6 +29,10 @@ enum class Readiness : uint8_t {
 // Both run on core 0. Call the first once, after the node has joined its cluster.
 void register_health_handler(Node& node);
 Task<HealthReport> assess_health(Node& node);
+// Fails unless each node of `ids` is a complete replica with free space, and none of them reaches
+// `dead_id`.
+Task<Result<>> check_nodes_are_healthy_without(Node& node, const std::set<NodeId>& ids,
+                                               NodeId dead_id);
 // Returns text such as "is starting", unless the node answers for the ranges of `readiness`, its
 // clock may timestamp writes, and its commit log has no I/O error. A node with a full disk is
 // ready.
