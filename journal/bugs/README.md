@@ -248,6 +248,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A witness that cannot read its log keeps a restarted peer from serving](recovery/witness-cannot-read-log.md)
 - [A returning witness did not inherit the observation of a dead node](recovery/witness-inherits-no-observation.md)
 - [A witness with one frozen core keeps a restarted peer from serving](recovery/witness-with-frozen-core.md)
+- [The waiver of a joined node came too late or too early](recovery/waiver-of-a-joined-node.md)
 
 ## Repair
 

@@ -23,10 +23,8 @@ at 300 requests per second. One machine is dead during half of the events. All r
   replacements at 6,000 requests per second. The node now passes those reads back. Marking single partitions, the earlier fix, had removed only the other cause.
 - **`repair` failed when a node was suspended or resumed during it**, because that ends all purge rounds in progress. It now repeats those ranges.
 
-**Open: a disk that is lost soon after a join beside a dead node.** The rebuild omits the dead replica only if the third one has a waiver that includes the
-lost disk's writes. A joined node saves that only after its first comparison with that peer, unless it has asked before the peer marked it for that comparison. In seed 3 the disk was lost 3 s after the join, because the
-campaign's wait for the waivers had overlooked the joined node. That wait is corrected, but the window is real, and is a known issue. Ignoring the repair mark
-would be unsafe: the same mark also stands for rows that a rebuild has copied from the node that is now dead.
+**A disk that was lost soon after a join beside a dead node was not rebuilt** (seed 3, 3 s after the join). The campaign avoided that window until
+[it was closed](../bugs/recovery/waiver-of-a-joined-node.md).
 
 ## Wrong guesses and limits
 

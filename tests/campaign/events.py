@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from campaign.fleet import RACKS, RECOVERY_TIMEOUT_S, Fleet, Member, Ring
-from campaign.load import Load, execute_query, fetch_missing_tokens
+from campaign.load import Load, execute_query
 from harness.cluster import wait_until
 
 # Before the failure detector reacts, before a suspension, and after it.
@@ -171,7 +171,6 @@ class Events:
 
     def wait_until_stable(self) -> None:
         self._fleet.wait_until_recovered()
-        fetch_missing_tokens(self._fleet)
         if self.dead_member:
             self._wait_for_waivers()
 

@@ -135,11 +135,13 @@ Task<Result<>> RecoveryContext::commit_losses() {
   co_return co_await save_state();
 }
 
-Task<Result<>> RecoveryContext::request_repairs(std::set<NodeId> peers) {
+Task<Result<>> RecoveryContext::request_repairs(std::set<NodeId> peers,
+                                                replication::RepairCause cause) {
   if (peers.empty()) co_return Result<>();
   for (const Result<>& saved : co_await run_on_cores([&](const RecoveryCore& core) {
-         for (const NodeId peer : peers) core.coordinator->request_repair(peer);
-         return core.coordinator->get_catch_up().save_checkpoint();
+         replication::CatchUpService& catch_up = core.coordinator->get_catch_up();
+         for (const NodeId peer : peers) catch_up.mark_for_repair(peer, cause);
+         return catch_up.save_checkpoint();
        })) {
     CO_RETURN_IF_ERROR(saved);
   }

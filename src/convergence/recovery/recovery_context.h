@@ -8,6 +8,7 @@
 #include "convergence/recovery/recovery_messages.h"
 #include "convergence/recovery/replicated_spans.h"
 #include "replication/coordinator.h"
+#include "replication/delivery/delivery_tracker.h"
 #include "rpc/rpc_service.h"
 #include "runtime/metrics.h"
 #include "storage/store.h"
@@ -47,7 +48,9 @@ class RecoveryContext {
   // Publishes and saves the losses that were added to the state, and wakes the rebuilder.
   Task<Result<>> commit_losses();
   // Durably notes on all cores that `peers` may lack data that no replay will deliver.
-  Task<Result<>> request_repairs(std::set<NodeId> peers);
+  Task<Result<>> request_repairs(
+      std::set<NodeId> peers,
+      replication::RepairCause cause = replication::RepairCause::copied_range);
   void add_loss(const Loss& loss);
   void add_loss_on_all_cores(Loss loss);
   void add_total_loss(bool is_damaged, std::string_view reason);

@@ -81,7 +81,9 @@ struct DeliveryWaitRequest {
   NodeId peer = 0;
   // If set, only the writes that the receiver has logged count, and its disk may be unverified.
   bool is_log_only = false;
-  WIDECORE_FIELDS(cluster_id, peer, is_log_only)
+  // If set, `peer` may still await its first comparison with the receiver. See RepairCause.
+  bool accepts_new_partner = false;
+  WIDECORE_FIELDS(cluster_id, peer, is_log_only, accepts_new_partner)
 };
 
 // To a witness, after a AcknowledgementFenceRequest, if the sender cannot reach `source`. The

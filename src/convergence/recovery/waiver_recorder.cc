@@ -102,7 +102,8 @@ Task<Result<>> WaiverRecorder::record_waiver(const cluster::ClusterMetadata& met
 }
 
 Task<Result<>> WaiverRecorder::record_delivery(Exclusion exclusion, NodeId source) {
-  const DeliveryWaitRequest request{.peer = context_.get_metadata()->get_local_node_id()};
+  const DeliveryWaitRequest request{.peer = context_.get_metadata()->get_local_node_id(),
+                                    .accepts_new_partner = true};
   CO_ASSIGN_OR_RETURN(const std::vector<Loss> losses,
                       co_await context_.call_node(source, request, kDeliveryTimeout));
   if (!losses.empty()) co_return make_error(ErrorCode::not_ready, "node {} is recovering", source);

@@ -408,8 +408,10 @@ Task<Result<std::vector<Loss>>> Witness::handle_delivery_wait(DeliveryWaitReques
   };
   CO_RETURN_IF_ERROR(
       co_await wait_on_all_cores(is_delivered, get_monotonic_time() + kDeliveryWaitTimeout));
-  if (std::ranges::min(states) <
-      (request.is_log_only ? DeliveryState::copied_range : DeliveryState::complete)) {
+  const DeliveryState min_state = request.is_log_only           ? DeliveryState::copied_range
+                                  : request.accepts_new_partner ? DeliveryState::new_partner
+                                                                : DeliveryState::complete;
+  if (std::ranges::min(states) < min_state) {
     co_return make_error(ErrorCode::not_ready, "the peer needs a repair");
   }
   co_return losses;

@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kDeliveryTimeout = 8s;
 
 // Returns the replica that gives the range to the local node, if nothing else changes in the range.
-// With that replica's data, every quorum of the range has the same writes as before.
 std::optional<NodeId> find_predecessor(const ReplicatedSpan& range) {
   if (!range.is_gained) return std::nullopt;
   const std::span<const NodeId> current = range.placement->get_replicas(range.span.last);
@@ -45,9 +44,10 @@ Task<std::vector<NodeId>> StreamPlanner::stream_span(const Loss& loss, const Rep
     if (std::ranges::count(range.gaining_replicas, source) != 0) continue;
     if (!(co_await run_receiver(source, &StreamReceiver::check_should_stream)).value_or(false))
       break;
+    // Even a predecessor is not enough: a waiver lets this node stand in for each other source.
     std::vector<NodeId> remaining_sources;
     for (const NodeId other : sources) {
-      if (other == source || source == predecessor) continue;
+      if (other == source) continue;
       if (!co_await check_delivery(other, source, loss)) remaining_sources.push_back(other);
     }
     const Result<> copied = co_await run_receiver(source, &StreamReceiver::copy_files);
@@ -63,8 +63,9 @@ Task<bool> StreamPlanner::check_delivery(NodeId holder, NodeId peer, const Loss&
   const auto [entry, is_new] = deliveries_.try_emplace({holder, peer});
   std::optional<TableSpans>& holder_losses = entry->second;
   if (is_new) {
+    const DeliveryWaitRequest request{.peer = peer, .accepts_new_partner = true};
     const Result<std::vector<Loss>> losses =
-        co_await context_.call_node(holder, DeliveryWaitRequest{.peer = peer}, kDeliveryTimeout);
+        co_await context_.call_node(holder, request, kDeliveryTimeout);
     if (!losses) co_return false;
     holder_losses.emplace();
     for (const Loss& lost : *losses) holder_losses->add_span(lost.table_id, lost.span);

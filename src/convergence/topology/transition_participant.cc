@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "convergence/recovery/concurrent_copies.h"
 #include "convergence/repair/repair_service.h"
+#include "model/features.h"
 #include "replication/catch_up/catch_up_service.h"
 
 namespace widecore::convergence {
@@ -10,6 +11,7 @@ namespace {
 
 using cluster::TransitionStage;
 using replication::DeliveryState;
+using replication::RepairCause;
 
 constexpr Duration kResponseDelay = 500ms;
 constexpr Duration kRetryDelay = 50ms;
@@ -124,7 +126,7 @@ bool needs_handover_repair(const cluster::Topology& topology, const ReplicatedSp
     return false;
   }
   const auto is_active = [&](NodeId id) { return topology.is_active(id); };
-  return state != DeliveryState::copied_range ||
+  return state < DeliveryState::copied_range ||
          !std::ranges::all_of(part.gaining_replicas, is_active);
 }
 
@@ -290,7 +292,12 @@ Task<Result<>> TransitionParticipant::copy_ranges(Metadata metadata) {
     }
   }
   // Tracked reads between a new pair of replicas need a repair first.
-  co_return co_await context_.request_repairs(list_new_partners(*metadata));
+  // A gaining node of release 0.3.0 copies only the data of the replica that gives up the range.
+  co_return co_await context_.request_repairs(
+      list_new_partners(*metadata),
+      is_feature_enabled(metadata->get_schema(), Feature::strict_verification)
+          ? RepairCause::new_partner
+          : RepairCause::copied_range);
 }
 
 // A read of the old replicas may have returned a write that a new one has not received yet.

@@ -75,6 +75,7 @@ CatchUpService::CatchUpService(const CatchUpDependencies& context)
 DeliveryState CatchUpService::get_delivery_state(NodeId peer, LogSequence last_sequence) const {
   if (get_cursor(peer) <= last_sequence) return DeliveryState::pending;
   if (has_dropped_writes(peer)) return DeliveryState::dropped_writes;
+  if (deliveries_.is_only_new_partner(peer)) return DeliveryState::new_partner;
   return needs_repair(peer) ? DeliveryState::copied_range : DeliveryState::complete;
 }
 

@@ -23,6 +23,7 @@ enum class DeliveryState : uint8_t {
   pending,         // A replay has yet to deliver log records.
   dropped_writes,  // No record is pending, but there is a repair mark with this RepairCause.
   copied_range,    // Likewise.
+  new_partner,     // Likewise.
   complete,
 };
 
@@ -62,6 +63,7 @@ class CatchUpService {
   // Tells whether `peer` has all that this core had stored of their shared ranges when its log
   // ended at `last_sequence`. Every decision that relies on the peer's copy must use this function.
   DeliveryState get_delivery_state(NodeId peer, LogSequence last_sequence) const;
+  void mark_for_repair(NodeId peer, RepairCause cause) { deliveries_.mark_for_repair(peer, cause); }
   // No record below the result is pending for `peer`. That includes the dropped ones.
   LogSequence get_cursor(NodeId peer) const { return deliveries_.get_cursor(peer); }
   PeerVerification& get_peer_verification() { return deliveries_.get_peer_verification(); }

@@ -59,7 +59,11 @@ void DeliveryTracker::add_report_recipient(Replica& receiver, StreamId stream_id
 }
 
 void DeliveryTracker::mark_for_repair(NodeId peer, RepairCause cause) {
-  if (!needs_repair(peer)) lost_record_ends_.erase(peer);
+  if (!needs_repair(peer)) {
+    lost_record_ends_.erase(peer);
+    new_partners_.insert(peer);
+  }
+  if (cause != RepairCause::new_partner) new_partners_.erase(peer);
   if (cause == RepairCause::dropped_writes) {
     lost_record_ends_.try_emplace(peer, 0);
     interrupted_peers_.insert(peer);
@@ -80,6 +84,7 @@ void DeliveryTracker::complete_repair(NodeId peer, uint64_t mark) {
 // partition would outdate itself.
 void DeliveryTracker::mark_partition(NodeId peer, const PartitionKey& key) {
   if (repair_marks_.try_emplace(peer, 0).second) lost_record_ends_.erase(peer);
+  new_partners_.erase(peer);
   PartitionMarks& marks = partition_marks_[peer];
   marks[OwnedPartitionKey::copy_from(key)] = ++partition_mark_count_;
   if (marks.size() > kMaxMarkedPartitionCount) {

@@ -16,6 +16,9 @@ namespace widecore::replication {
 enum class RepairCause : uint8_t {
   dropped_writes,  // The peer may have acknowledged some of them.
   copied_range,    // This node or the peer has copied a range.
+  // This node or the peer has gained a range, and has copied all that the other had of it. They can
+  // differ only in writes that no quorum has acknowledged. A restart turns this into copied_range.
+  new_partner,
 };
 
 // Knows how far each peer has this core's commit log, and exchanges that knowledge, as watermarks,
@@ -96,6 +99,10 @@ class DeliveryTracker {
   bool has_dropped_writes(NodeId peer) const {
     return needs_repair(peer) && lost_record_ends_.contains(peer);
   }
+  // Whether each mark since the last repair with `peer` had RepairCause::new_partner.
+  bool is_only_new_partner(NodeId peer) const {
+    return needs_repair(peer) && new_partners_.contains(peer);
+  }
   // False if what `peer` answers to a request from `time` may lack a write that it once
   // acknowledged.
   bool has_acknowledged_writes(NodeId peer, MonotonicTime time) const {
@@ -168,6 +175,7 @@ class DeliveryTracker {
   RepairHooks* repair_hooks_ = &default_repair_hooks_;
   // Has the peers with dropped writes. Valid for those in `repair_marks_`.
   std::map<NodeId, LogSequence> lost_record_ends_;
+  std::set<NodeId> new_partners_;       // Valid for those in `repair_marks_`.
   std::set<NodeId> interrupted_peers_;  // Marked since the current streams began.
   std::vector<Replica*> recipients_;    // The replicas that have promised watermarks.
   Timer report_timer_;

@@ -1,8 +1,6 @@
 // Restarts without a position file beside a replica that is suspended, or was when the node
 // stopped.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/fixtures/safety_fixture.h"
 
 namespace widecore::replication {
@@ -240,32 +238,97 @@ TEST_F(WaiverTest, RepairOutlastsASuspensionAndAResumption) {
   EXPECT_OK(*outcome);
 }
 
-using NewPartnerWaiverTest = SafetyFixture;
+// A node joins beside a dead one, and does not complete its first comparison with kThird.
+class NewPartnerWaiverTest : public SafetyFixture {
+ protected:
+  static constexpr size_t kThird = 4;
+  static constexpr size_t kDead = 5;
+  static constexpr size_t kJoined = 6;
 
-// The joined node's waiver includes a peer only after their first comparison of all data.
-TEST_F(NewPartnerWaiverTest, KnownIssueEmptyDiskWaitsUntilAJoinHasBeenRepaired) {
-  locations_ = {{"dc", "a"}, {"dc", "b"}, {"dc", "c"}, {"dc", "a"}, {"dc", "b"}, {"dc", "c"}};
-  replication_ = {ReplicationStrategy::network_topology, 0, {{"dc", 3}}};
-  configuration_.replica_groupings = 0;
-  start_cluster(std::vector<uint32_t>(6, 1));
-  write_all_keys(1);
-  machines_[5]->cut_power();
-  simulation_.run_for(90s);
-  disable_mark_repair(4);
-  locations_.push_back({"dc", "a"});
-  const size_t joined = add_node();
-  // The peers mark the joining node for the comparison before it asks for their deliveries.
-  simulation_.partition_machines(*machines_[joined], *machines_[4]);
-  simulation_.run_for(10s);
-  disable_mark_repair(joined);
-  simulation_.heal_network();
-  ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(joined); }, 1min));
-  simulation_.run_for(30s);
-  machines_[4]->cut_power();
-  machines_[4]->get_disk().wipe_contents();
-  start_node(4);
-  const bool is_rebuilt = simulation_.run_until([&] { return has_recovered(4); }, 1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
+  void SetUp() override {
+    for (const char* rack : {"a", "b", "c", "a", "b", "c", "a"}) locations_.push_back({"dc", rack});
+    replication_ = {ReplicationStrategy::network_topology, 0, {{"dc", 3}}};
+    configuration_.replica_groupings = 0;
+    start_cluster(std::vector<uint32_t>(kJoined, 1));
+    write_all_keys(1);
+    simulation_.run_for(5s);
+    disable_mark_repair(kThird);
+  }
+
+  void stop_until_suspended() {
+    machines_[kDead]->cut_power();
+    simulation_.run_for(90s);
+  }
+  // With `is_delayed`, kThird has marked the node before that asks for a delivery.
+  void join_node(bool is_delayed) {
+    add_node();
+    if (is_delayed) simulation_.partition_machines(*machines_[kJoined], *machines_[kThird]);
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return first_cores_[kJoined]->topology != nullptr; }, 1min));
+    disable_mark_repair(kJoined);
+    simulation_.run_for(10s);
+    simulation_.heal_network();
+    ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kJoined));
+    simulation_.run_for(30s);
+  }
+  void rebuild_node(size_t index) {
+    machines_[index]->cut_power();
+    machines_[index]->get_disk().wipe_contents();
+    start_node(index);
+    wait_for_recovery(index);
+  }
+};
+
+TEST_F(NewPartnerWaiverTest, ThirdReplicaIsRebuilt) {
+  stop_until_suspended();
+  ASSERT_NO_FATAL_FAILURE(join_node(/*is_delayed=*/true));
+  ASSERT_NO_FATAL_FAILURE(rebuild_node(kThird));
+  expect_stored_keys(kThird, 1);
+}
+
+TEST_F(NewPartnerWaiverTest, JoinedNodeIsRebuilt) {
+  stop_until_suspended();
+  ASSERT_NO_FATAL_FAILURE(join_node(/*is_delayed=*/true));
+  ASSERT_NO_FATAL_FAILURE(rebuild_node(kJoined));
+  expect_stored_keys(kJoined, 1);
+}
+
+TEST_F(NewPartnerWaiverTest, ThirdReplicaIsRebuiltIfTheNodeDiesAfterTheJoin) {
+  disable_mark_repair(kDead);
+  ASSERT_NO_FATAL_FAILURE(join_node(/*is_delayed=*/false));
+  stop_until_suspended();
+  ASSERT_NO_FATAL_FAILURE(rebuild_node(kThird));
+  expect_stored_keys(kThird, 1);
+}
+
+// The nodes that give up ranges lack the writes, as after a dropped backlog.
+TEST_F(NewPartnerWaiverTest, JoinedNodeCopiesTheWritesThatItsPredecessorLacks) {
+  std::vector<int> keys;
+  for (int key = 0; key < kKeyCount; ++key) {
+    const std::string key_bytes = std::to_string(key);
+    if (!is_replica(kThird, key_bytes) || !is_replica(kDead, key_bytes)) continue;
+    for (const size_t index : {kThird, kDead}) {
+      write_to_store(index, key_bytes, make_partition(key, 2));
+    }
+    keys.push_back(key);
+  }
+  for (const NodeId predecessor : {get_node_id(0), get_node_id(3)}) {
+    run_on_node(kThird, 0, [&](auto& node) { node.coordinator->request_repair(predecessor); });
+  }
+  stop_until_suspended();
+  ASSERT_NO_FATAL_FAILURE(join_node(/*is_delayed=*/false));
+  machines_[kThird]->cut_power();
+  machines_[kThird]->get_disk().wipe_contents();
+  start_node(kThird);
+  simulation_.run_for(1min);
+  // The other ranges of kThird wait for the dead node.
+  std::erase_if(keys, [this](int key) { return !is_replica(kJoined, std::to_string(key)); });
+  ASSERT_FALSE(keys.empty());
+  for (const int key : keys) {
+    const Result<std::string> partition = read_partition(kJoined, key, ConsistencyLevel::quorum);
+    ASSERT_OK(partition);
+    ASSERT_TRUE(*partition == make_partition(key, 2)) << "key " << key;
+  }
 }
 
 }  // namespace
