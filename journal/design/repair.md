@@ -44,3 +44,26 @@ bounds answers with that data, of which at most half is redundant.
 
 `widecore admin repair` of 280 MiB of equal replicas, on 3 nodes of 2 cores, took 5.3 and 5.6 s. That
 includes the waits for the purge fence. The rate of streaming to an empty node was not measured.
+
+## One read of the data
+
+A repair of equal replicas read 1.9 bytes for each stored byte, in requests of 27 KB. Each chunk was loaded in pages of 64 KiB, and each page opened
+a new scanner. That read 16, 32 and 64 KiB from every run, and discarded what lay beyond the page.
+
+| Option | Assessment |
+|---|---|
+| Keep the scanner between chunks | Not built. A peer would need a session for each repair, which pins files and memtables, and an old scanner misses later flushes and imports. |
+| Bound each page by a token, from the mean density of the table | Not built. A large core holds about 1 MB without interruption and then nothing for 31 times as many tokens, so the mean is wrong at this scale. |
+| Bound each page by a token, from the block indexes (chosen) | A chunk is usually one page, and a scanner reads nothing beyond its last token. No state remains between requests, and the messages are unchanged. |
+
+Three nodes of one core with 818 MB each, in five to seven runs, on a machine that was compiling. The versions alternated.
+
+| Version | Disk bytes per stored byte | Request size | CPU per MB on each replica | `admin repair` |
+|---|---|---|---|---|
+| Before | 1.82, 1.92, 1.92 | 28 KB | 3.4, 4.2, 3.7 ms | 13.1, 14.6, 9.5 s |
+| After | 1.01, 1.02, 1.02 | 85 KB | 2.1, 2.2, 2.3 ms | 8.1, 7.2, 7.0 s |
+
+The durations include about 4 s of waits for purge fences, which do not grow with the data. Snapshots use the same loader.
+
+**Cost.** A chunk may exceed its target by half. The first read of a large partition, which is hashed without yielding, is now up to 384 KiB
+instead of 64 KiB; small partitions of 256 KiB already were.

@@ -353,7 +353,8 @@ Task<Result<ScanResult>> ReadPath::scan_partitions(const ScanCommand& command,
   const HeapGate::Operation operation(heap_gate_);
   const MemtableSet::Pin pin(memtables_);
   TableScanner scanner(tree_.get_snapshot(command.table_id),
-                       {command.first_token, command.last_token}, command.slice, policy);
+                       {command.first_token, command.last_token}, command.slice, policy,
+                       command.row_limit == kNoRowLimit ? command.byte_limit : 0);
   CO_ASSIGN_OR_RETURN(bool has_stored_key, co_await scanner.advance_partition());
   PartitionKey previous_key{command.table_id, command.first_token, command.after_key};
   ScanResult page;

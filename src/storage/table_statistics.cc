@@ -67,6 +67,38 @@ double estimate_bytes(const SSTableIndex& index, TokenSpan span) {
          estimate_block_bytes(end - 1);
 }
 
+double estimate_run_bytes(const Run& run, TokenSpan span) {
+  double bytes = 0;
+  for (const RunFile& file : run.get_files_from(span.first)) {
+    if (file.span.first > span.last) break;
+    const TokenSpan part = file.span.intersect_with(span);
+    bytes += part == file.span ? static_cast<double>(file.size_bytes)
+                               : estimate_bytes(file.sstable->get_index(), part);
+  }
+  return bytes;
+}
+
+// Returns the longest prefix of `span` in which no run has much more than `stored_bytes`.
+TokenSpan limit_run_bytes(const TableVersion& version, TokenSpan span, uint64_t stored_bytes) {
+  for (const auto& run : version.runs) {
+    uint64_t remaining_bytes = stored_bytes;
+    for (const RunFile& file : run->get_files_from(span.first)) {
+      if (file.span.first > span.last) break;
+      const SSTableIndex& index = file.sstable->get_index();
+      const TokenSpan part = file.span.intersect_with(span);
+      const BlockSpan blocks = index.find_blocks(part);
+      if (blocks.first >= blocks.end) continue;
+      if (index.get_size(blocks) > remaining_bytes) {
+        const BlockIndex last_block = index.limit_size(blocks, remaining_bytes).end - 1;
+        span.last = std::clamp(index.get_token_span(last_block).last, part.first, part.last);
+        break;
+      }
+      remaining_bytes -= index.get_size(blocks);
+    }
+  }
+  return span;
+}
+
 uint64_t get_partition_bytes(const TableVersion& version, Token token, Bytes key) {
   uint64_t bytes = 0;
   for (const SSTable* sstable : version.find_sstables(token)) {
@@ -108,22 +140,30 @@ StoredVolume estimate_volume(Store& store, TableId table_id, TokenSpan span) {
   const TableSnapshot snapshot = store.get_tree().get_snapshot(table_id);
   StoredVolume volume;
   for (const auto& run : snapshot->runs) {
-    const std::span<const RunFile> files = run->get_files_from(span.first);
-    double bytes = 0;
-    for (const RunFile& file : files) {
-      if (file.span.first > span.last) break;
-      const TokenSpan part = file.span.intersect_with(span);
-      bytes += part == file.span ? static_cast<double>(file.size_bytes)
-                                 : estimate_bytes(file.sstable->get_index(), part);
-    }
+    const double bytes = estimate_run_bytes(*run, span);
     if (bytes == 0) continue;
-    const SSTableIndex& sample = files.front().sstable->get_index();
+    const SSTableIndex& sample = run->get_files_from(span.first).front().sstable->get_index();
     const double scale = bytes / static_cast<double>(sample.data_size);
     volume.uncompressed_bytes += scale * static_cast<double>(sample.get_uncompressed_size());
     volume.partition_count += scale * estimate_token_count(sample.filter);
     volume.row_count += scale * static_cast<double>(sample.row_count);
   }
   return volume;
+}
+
+// The largest run of a first estimate stands for the others.
+Token find_prefix_end(Store& store, TableId table_id, TokenSpan span, uint64_t uncompressed_bytes) {
+  if (span.is_empty()) return span.last;
+  const TableSnapshot snapshot = store.get_tree().get_snapshot(table_id);
+  span = limit_run_bytes(*snapshot, span, uncompressed_bytes);
+  const double ratio =
+      estimate_volume(store, table_id, span).uncompressed_bytes / uncompressed_bytes;
+  if (ratio <= 1) return span.last;
+  double max_run_bytes = 0;
+  for (const auto& run : snapshot->runs) {
+    max_run_bytes = std::max(max_run_bytes, estimate_run_bytes(*run, span));
+  }
+  return limit_run_bytes(*snapshot, span, static_cast<uint64_t>(max_run_bytes / ratio)).last;
 }
 
 void keep_largest_partitions(std::vector<PartitionSize>& partitions) {

@@ -37,6 +37,10 @@ Task<std::vector<SizeEstimate>> estimate_sizes(Store& store, TableId table_id,
 // Rougher than estimate_sizes(), and fast enough for each page of a scan.
 StoredVolume estimate_volume(Store& store, TableId table_id, TokenSpan span);
 
+// Returns the last token of the prefix of `span` that has about `uncompressed_bytes`, or
+// `span.last` if it has less. It follows the blocks, because a core's tokens are not spread evenly.
+Token find_prefix_end(Store& store, TableId table_id, TokenSpan span, uint64_t uncompressed_bytes);
+
 // Returns the partitions of about 1 MiB and more, after keep_largest_partitions().
 Task<std::vector<PartitionSize>> list_largest_partitions(Store& store, TableId table_id);
 // Sorts `partitions` by descending size, and keeps 100 distinct ones.

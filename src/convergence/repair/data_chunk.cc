@@ -6,6 +6,7 @@
 #include "runtime/scheduler.h"
 #include "storage/partition_snapshot.h"
 #include "storage/store.h"
+#include "storage/table_statistics.h"
 
 namespace widecore::convergence {
 
@@ -16,6 +17,8 @@ namespace {
 constexpr size_t kPartitionOverheadBytes = 16;
 // Bounds each read of a large partition, whose result is processed without yielding.
 constexpr size_t kMaxPartitionBytes = 64_KiB;
+// Bounds a page of a scan, and so the first read of a large partition.
+constexpr size_t kMaxPageBytes = 384_KiB;
 
 class ChunkLoader {
  public:
@@ -52,12 +55,19 @@ class ChunkLoader {
     return bounds_.end && bounds_.end->token == cursor_.token && bounds_.end->key == cursor_.key;
   }
 
+  // What a scan has read beyond its byte limit is read again by the next. So a page ends at the
+  // token at which the chunk is expected to be full, and its byte limit leaves room for an error.
   Task<Result<>> scan_partitions() {
-    const ScanCommand command{.table_id = bounds_.table_id,
-                              .first_token = cursor_.token,
-                              .after_key = cursor_.key,
-                              .last_token = bounds_.end ? bounds_.end->token : bounds_.last_token,
-                              .byte_limit = get_read_limit()};
+    const Token last_token = bounds_.end ? bounds_.end->token : bounds_.last_token;
+    const uint32_t page_limit = std::min((byte_limit_ - chunk_.byte_count) * 3 / 2, kMaxPageBytes);
+    const uint32_t expected_bytes = bounds_.end ? page_limit : page_limit - page_limit / 4;
+    const ScanCommand command{
+        .table_id = bounds_.table_id,
+        .first_token = cursor_.token,
+        .after_key = cursor_.key,
+        .last_token = storage::find_prefix_end(store_, bounds_.table_id,
+                                               {cursor_.token, last_token}, expected_bytes),
+        .byte_limit = page_limit};
     CO_ASSIGN_OR_RETURN(ScanResult page, co_await store_.scan_partitions(command, policy_));
     for (ScannedPartition& partition : page.partitions) {
       cursor_ = {partition.token, std::move(partition.key)};
@@ -74,7 +84,9 @@ class ChunkLoader {
       if (has_cut_row_) co_return {};
       co_await yield_if_needed();
     }
-    is_at_end_ = !page.has_more;
+    if (page.has_more) co_return {};
+    is_at_end_ = command.last_token == last_token;
+    if (!is_at_end_) cursor_ = {command.last_token + 1};
     co_return {};
   }
 

@@ -74,7 +74,7 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
   // Updates ks.u during two of its snapshots. An earlier release neither freezes nor records their
   // horizons.
   void take_slow_backup(bool is_earlier_release) {
-    create_table(600, 50'000);
+    create_table(1500, 50'000);
     // The slow snapshots read this table last.
     execute_queries(
         {"CREATE TABLE ks.u (k int PRIMARY KEY, a int, b int, s set<int>) WITH gc_grace_seconds = "

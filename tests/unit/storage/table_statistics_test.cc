@@ -30,5 +30,26 @@ TEST_F(TableStatisticsTest, CountsEachPartitionOnceOverSpansAndRuns) {
   }
 }
 
+TEST_F(TableStatisticsTest, PrefixHasTheRequestedSizeAlsoIfTokensAreClustered) {
+  constexpr Token kPartitionCount = 4000;
+  options_.memory_bytes = 32_MiB;
+  ASSERT_OK(reopen_store());
+  for (uint16_t flush_index = 0; flush_index < 3; ++flush_index) {
+    for (Token token = 0; token < kPartitionCount; ++token) {
+      ASSERT_OK(write_partition({kTestTable, token, "key"}, encode_row(0, flush_index, 1)));
+    }
+    ASSERT_OK(flush_memtables());
+    run_task([&]() -> Task<> {
+      const auto total_bytes =
+          static_cast<uint64_t>(estimate_volume(*store_, kTestTable, {}).uncompressed_bytes);
+      EXPECT_NEAR(find_prefix_end(*store_, kTestTable, {}, total_bytes / 2), 2000, 200);
+      EXPECT_NEAR(find_prefix_end(*store_, kTestTable, {1000}, total_bytes / 4), 2000, 200);
+      EXPECT_EQ(find_prefix_end(*store_, kTestTable, {0, 100}, total_bytes / 2), 100);
+      EXPECT_EQ(find_prefix_end(*store_, kTestTable, {}, 2 * total_bytes), kMaxToken);
+      co_return;
+    });
+  }
+}
+
 }  // namespace
 }  // namespace widecore::storage
