@@ -16,6 +16,8 @@ struct ReplicationOptions {
   // The requests per second from which a partition's reads are coalesced, and it may be
   // rate-limited.
   uint32_t hot_key_rate = 4000;
+  // StoreOptions::memory_bytes, of which LocalCopyPolicy uses a small part.
+  size_t storage_memory_bytes = 256_MiB;
   // A read that is incomplete after this long, or after twice the tail latency of recent answers if
   // that is more, is also sent to a spare replica.
   Duration min_hedge_delay = 400us;

@@ -383,6 +383,7 @@ Task<Result<>> Node::create_replica_services() {
         replication::ReplicationOptions{
             .uses_tracked_reads = configuration_.tracked_reads,
             .hot_key_rate = configuration_.hot_key_rate,
+            .storage_memory_bytes = get_storage_memory(configuration_),
             .max_unfinished_write_bytes = get_memory_share(kUnfinishedWriteMemoryFraction),
             .max_backlog_bytes = configuration_.max_backlog_size.bytes,
             .max_replay_bytes_per_second = configuration_.max_replay_rate.bytes});

@@ -252,7 +252,7 @@ bool ReadBatcher::is_data_replica(const BatchedRead& read, const ReadPlan& plan)
   return get_replica_order(replica_map, token).get_replica(0) == plan.replicas[0].node &&
          !is_being_handed_over(replica_map, token) &&
          local_replica_.can_serve_reads(read.command.key) &&
-         selector_.choose_data_replica(replica_map, plan, token) == 0;
+         selector_.choose_data_replica(replica_map, plan, read.command.key) == 0;
 }
 
 DetachedTask ReadBatcher::run_miss(CheckedRead checked, const ReadPlan& plan, CheckBatch* batch) {

@@ -30,11 +30,12 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may
   // A remote data replica needs one check for each other answer, and only this core's is at hand.
   if (plan.is_tracked && !is_cached && plan.quorum.get_missing_count(0) == 2) {
     if (const size_t index =
-            rounds_.get_selector().choose_data_replica(read.replica_map, plan, key.token)) {
+            rounds_.get_selector().choose_data_replica(read.replica_map, plan, key)) {
       CO_ASSIGN_OR_RETURN(std::optional<ReadResult> result,
                           co_await read_from_data_replica(read, plan.replicas[index]));
       if (result) {
         metrics_.remote_tracked_reads.increment();
+        rounds_.get_selector().record_remote_result(key.table_id, result->partition.size());
         co_return std::move(*result);
       }
     }

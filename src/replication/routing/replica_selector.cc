@@ -14,10 +14,6 @@ constexpr Duration kRepairReadHedgeDelay = 2ms;
 constexpr Duration kWriteHedgeDelay = 20ms;
 constexpr Duration kScanHedgeDelay = 200ms;
 
-// One in this many cache misses of a key that another replica prefers loads it here, so that the
-// hottest keys are cached on all replicas.
-constexpr uint64_t kLocalLoadInterval = 32;
-
 // The wait for a data replica grows with the local disk queue. Without this limit, two abandoned
 // reads during an overload of all replicas would move reads for seconds after it.
 constexpr Duration kMaxDataRampPenalty = 250ms;
@@ -61,7 +57,8 @@ Duration ReplicaSelector::estimate_cost(const PlannedReplica& target, MonotonicT
 
 // It is the replica whose cache should hold the key, or one that relieves a slow local disk.
 size_t ReplicaSelector::choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
-                                            Token token) {
+                                            const PartitionKey& key) {
+  const Token token = key.token;
   const NodeId preferred = get_replica_order(replica_map, token).get_replica(0);
   const MonotonicTime now = get_cached_time();
   const bool is_local_disk_slow = local_score_.get_miss_ramp().excludes_key(token, now);
@@ -75,7 +72,7 @@ size_t ReplicaSelector::choose_data_replica(const ReplicaMap& replica_map, const
   };
   const auto target = std::ranges::find_if(plan.replicas, is_suitable);
   if (target == plan.replicas.end() ||
-      (!is_local_disk_slow && get_random().draw_below(kLocalLoadInterval) == 0)) {
+      (!is_local_disk_slow && local_copies_.should_load_locally(key))) {
     return 0;
   }
   return target - plan.replicas.begin();

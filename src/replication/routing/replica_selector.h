@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/routing/local_copy_policy.h"
 #include "replication/routing/local_score.h"
 
 namespace widecore::replication {
@@ -38,7 +39,8 @@ class ReplicaSelector {
   Duration estimate_cost(const PlannedReplica& target, MonotonicTime now) const;
   // For a tracked read that missed the local cache. Returns the index in `plan` of the remote
   // replica that should read its storage, or 0 for this core.
-  size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan, Token token);
+  size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
+                             const PartitionKey& key);
   // Whether `target` probably has the recent writes, so that an optional read of it is useful.
   static bool is_current(const PlannedReplica& target) { return !target.is_behind; }
   // Whether `target` coordinates reads better than a local replica that is catching up.
@@ -80,6 +82,9 @@ class ReplicaSelector {
   static void record_cancellation(RequestKind kind, Replica& replica, Duration elapsed);
   // The latency of a data replica includes its disk, so only these record it.
   void record_data_replica_answer(Replica& replica, Duration latency, MonotonicTime now) const;
+  void record_remote_result(TableId table_id, size_t result_bytes) {
+    local_copies_.record_result_size(table_id, result_bytes);
+  }
   static void record_data_replica_failure(Replica& replica, MonotonicTime now);
   static void record_data_replica_cancellation(Replica& replica, Duration elapsed,
                                                MonotonicTime now);
@@ -97,6 +102,7 @@ class ReplicaSelector {
 
   const ReplicationOptions& options_;
   LocalScore& local_score_;
+  LocalCopyPolicy local_copies_{options_.storage_memory_bytes};
   // By adaptive kind. A request that loses to a hedge is no sample, so one slow replica does not
   // raise them.
   LatencyTracker answer_latencies_[std::to_underlying(RequestKind::forwarded_read) + 1];
