@@ -1,6 +1,7 @@
 #include "replication/read/read_batcher.h"
 
 #include "model/replica_order.h"
+#include "replication/read/data_replica_round.h"
 
 namespace widecore::replication {
 namespace {
@@ -110,7 +111,7 @@ void ReadBatcher::start_read(BatchedRead& read, Operation operation) {
   }
   if (is_local_answer_sufficient(plan)) {
     if (complete_from_cache(read, metrics_.digest_reads)) return;
-    return run_single_read(read, plan, /*may_be_cached=*/false);
+    return run_single_read(read, plan, FirstSource::preferred_replica);
   }
   start_planned_read(read, plan, nullptr);
 }
@@ -128,21 +129,17 @@ ReadBatcher::CheckBatch* ReadBatcher::find_batch_with_plan(const BatchedRead& re
 void ReadBatcher::start_planned_read(BatchedRead& read, const ReadPlan& plan, CheckBatch* batch) {
   CheckedRead checked{&read, rule_.open_view(read.command.key)};
   if (!plan.is_tracked || !should_check_in_batch(plan, checked.view)) [[unlikely]] {
-    return run_single_read(read, plan, /*may_be_cached=*/true);
+    return run_single_read(read, plan, FirstSource::cache);
   }
   // A hit is read after the check, by when its rows have reached the CPU cache. If only a read can
   // tell, that happens now, so that a miss does not start its disk read a round trip late.
   checked.has_early_result = !local_replica_.is_cache_hit_expected(read.command);
   if (checked.has_early_result) {
-    read.early_result_.partition.reserve(kInitialResultCapacity);
-    if (!local_replica_.try_read_cached(read.command, read.early_result_)) {
-      read.early_result_ = {};
-      if (is_data_replica(read, plan)) [[likely]] {
-        run_miss(checked, plan, batch);
-        return;
-      }
-      return run_single_read(read, plan, /*may_be_cached=*/false);
+    cached_result_.partition.reserve(kInitialResultCapacity);
+    if (!local_replica_.try_read_cached(read.command, cached_result_)) {
+      return start_miss(checked, plan, batch);
     }
+    read.early_result_ = std::move(cached_result_);
   }
   add_check(checked, plan, batch);
 }
@@ -167,9 +164,9 @@ bool ReadBatcher::complete_from_cache(BatchedRead& read, Counter& protocol_count
   return true;
 }
 
-void ReadBatcher::run_single_read(BatchedRead& read, const ReadPlan& plan, bool may_be_cached) {
-  read.continue_read(single_reader_.execute_read(
-      {*read.replica_map, read.command, read.options, plan}, may_be_cached));
+void ReadBatcher::run_single_read(BatchedRead& read, const ReadPlan& plan, FirstSource source) {
+  read.continue_read(
+      single_reader_.execute_read({*read.replica_map, read.command, read.options, plan}, source));
 }
 
 // The check of a heavy key already serves many coalesced reads, all of which would wait.
@@ -243,6 +240,30 @@ Task<> ReadBatcher::run_check_batch(CheckedRead first_read, ReadPlan plan) {
     mask >>= 1;
     co_await yield_if_needed();
   }
+}
+
+void ReadBatcher::start_miss(const CheckedRead& checked, const ReadPlan& plan, CheckBatch* batch) {
+  BatchedRead& read = *checked.read;
+  if (is_data_replica(read, plan)) {
+    run_miss(checked, plan, batch);
+  } else if (const size_t index = single_reader_.choose_remote_data_replica(*read.replica_map, plan,
+                                                                            read.command.key)) {
+    run_remote_read(read, plan, index);
+  } else {
+    run_single_read(read, plan, FirstSource::local_disk);
+  }
+}
+
+DetachedTask ReadBatcher::run_remote_read(BatchedRead& read, ReadPlan plan, size_t index) {
+  DataReplicaRound round(rounds_, plan, index, read.command, read.options);
+  co_await round.run_round();
+  Result<std::optional<ReadResult>> result = round.decode_result();
+  if (!result) [[unlikely]]
+    co_return read.continue_read(make_failed_read(std::move(result.error())));
+  if (!*result) [[unlikely]]
+    co_return run_single_read(read, plan, FirstSource::local_disk);
+  metrics_.remote_tracked_reads.increment();
+  read.handle_result(**result);
 }
 
 bool ReadBatcher::is_data_replica(const BatchedRead& read, const ReadPlan& plan) {
@@ -322,7 +343,7 @@ void ReadBatcher::restart_read(BatchedRead& read, bool may_be_tracked) {
     return read.continue_read(make_failed_read(std::move(status.error())));
   }
   plan.is_tracked &= may_be_tracked;
-  run_single_read(read, plan, /*may_be_cached=*/true);
+  run_single_read(read, plan, FirstSource::cache);
 }
 
 void ReadBatcher::complete_read(const CheckedRead& checked, const ReadPlan& plan,
@@ -330,13 +351,13 @@ void ReadBatcher::complete_read(const CheckedRead& checked, const ReadPlan& plan
   BatchedRead& read = *checked.read;
   if (!is_confirmed) [[unlikely]] {
     metrics_.unconfirmed_reads.increment();
-    run_single_read(read, plan, /*may_be_cached=*/true);
+    run_single_read(read, plan, FirstSource::cache);
   } else if (checked.has_early_result) {
     metrics_.local_tracked_reads.increment();
     ReadResult result = std::move(read.early_result_);
     read.handle_result(result);
   } else if (!complete_from_cache(read, metrics_.local_tracked_reads)) [[unlikely]] {
-    run_single_read(read, plan, /*may_be_cached=*/false);
+    run_single_read(read, plan, FirstSource::preferred_replica);
   }
 }
 

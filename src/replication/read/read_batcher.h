@@ -10,8 +10,9 @@ namespace widecore::replication {
 // Executes reads as arrays of records. Those of one loop iteration are planned and look into the
 // cache together, so that their CPU cache misses overlap. The tracked reads with the same
 // replicas then share one check, until a send to their checker is due. The hits are completed
-// together after its answer, and each miss once its disk read has ended too. Any other read is left
-// to SingleReader. One instance per core. See journal/design/read-batching.md.
+// together after its answer, and each miss once its disk read has ended too. A miss of a key that
+// another replica prefers needs only that replica's answer. Any other read is left to SingleReader.
+// One instance per core. See journal/design/read-batching.md.
 class ReadBatcher {
  public:
   ReadBatcher(LocalReplica& local_replica, const TrackedReadRule& rule, HotKeyMonitor& hot_keys,
@@ -31,6 +32,7 @@ class ReadBatcher {
   void add_read(BatchedRead& read, Operation operation);
 
  private:
+  using FirstSource = SingleReader::FirstSource;
   struct NewRead {
     BatchedRead* read = nullptr;
     Operation operation = Operation::read;
@@ -56,10 +58,14 @@ class ReadBatcher {
   bool should_check_in_batch(const ReplicaPlan& plan, TrackedReadRule::View view);
   // Returns false, and leaves `read` unfinished, after a cache miss.
   bool complete_from_cache(BatchedRead& read, Counter& protocol_count);
-  void run_single_read(BatchedRead& read, const ReadPlan& plan, bool may_be_cached);
+  void run_single_read(BatchedRead& read, const ReadPlan& plan, FirstSource source);
   bool is_urgent(const BatchedRead& read) const;
   void add_check(CheckedRead checked, const ReadPlan& plan, CheckBatch* batch);
   Task<> run_check_batch(CheckedRead first_read, ReadPlan plan);
+  // Continues a tracked read that has missed the cache.
+  void start_miss(const CheckedRead& checked, const ReadPlan& plan, CheckBatch* batch);
+  // Fetches the result from the replica at `index` of `plan`.
+  DetachedTask run_remote_read(BatchedRead& read, ReadPlan plan, size_t index);
   // Whether this core should read the key from its disk.
   bool is_data_replica(const BatchedRead& read, const ReadPlan& plan);
   // Reads the disk while the check waits in a batch. `plan` and `batch` need not outlive the call.

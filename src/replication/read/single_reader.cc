@@ -1,5 +1,6 @@
 #include "replication/read/single_reader.h"
 
+#include "replication/read/data_replica_round.h"
 #include "replication/read/reconciliation.h"
 
 namespace widecore::replication {
@@ -7,35 +8,34 @@ namespace {
 
 constexpr Duration kThirdReplicaTimeout = 2ms;
 
-// Returns a plan that requires the answer of `target` alone.
-ReplicaPlan make_single_replica_plan(const ReplicaPlan& plan, const PlannedReplica& target) {
-  ReplicaPlan single{.replicas = {target}, .versions = plan.versions};
-  single.quorum.add_group(1);
-  single.quorum.add_member(0, /*is_live=*/true);
-  return single;
-}
-
 }  // namespace
 
-Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may_be_cached) {
+size_t SingleReader::choose_remote_data_replica(const ReplicaMap& replica_map, const ReadPlan& plan,
+                                                const PartitionKey& key) {
+  // A remote data replica needs one check for each other answer, and only this core's is at hand.
+  if (!plan.is_tracked || plan.quorum.get_missing_count(0) != 2) return 0;
+  const size_t index = rounds_.get_selector().choose_data_replica(replica_map, plan, key);
+  return index != 0 && rule_.is_nothing_pending(key, plan.replicas[index].node) ? index : 0;
+}
+
+Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, FirstSource source) {
   const ReadCommand& command = read.command;
   const PartitionKey& key = command.key;
   const ReadPlan& plan = read.plan;
   const ReadRepairer::ReadStart start = repairer_.start_read(key);
-  bool is_cached = may_be_cached && local_replica_.try_read_cached(command, read.local_result);
+  bool is_cached =
+      source == FirstSource::cache && local_replica_.try_read_cached(command, read.local_result);
   // Without its own copy, this core needs the storage of two other replicas instead of one.
   if (!is_cached && !local_replica_.can_serve_reads(key)) [[unlikely]]
     local_replica_.mark_behind();
 
-  // A remote data replica needs one check for each other answer, and only this core's is at hand.
-  if (plan.is_tracked && !is_cached && plan.quorum.get_missing_count(0) == 2) {
-    if (const size_t index =
-            rounds_.get_selector().choose_data_replica(read.replica_map, plan, key)) {
-      CO_ASSIGN_OR_RETURN(std::optional<ReadResult> result,
-                          co_await read_from_data_replica(read, plan.replicas[index]));
+  if (!is_cached && source != FirstSource::local_disk) {
+    if (const size_t index = choose_remote_data_replica(read.replica_map, plan, key)) {
+      DataReplicaRound round(rounds_, plan, index, command, read.options);
+      co_await round.run_round();
+      CO_ASSIGN_OR_RETURN(std::optional<ReadResult> result, round.decode_result());
       if (result) {
         metrics_.remote_tracked_reads.increment();
-        rounds_.get_selector().record_remote_result(key.table_id, result->partition.size());
         co_return std::move(*result);
       }
     }
@@ -87,29 +87,6 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, bool may
       co_return std::move(*result);
     co_return co_await repairer_.resolve_mismatch(read, start, round);
   }
-}
-
-// A tracked read in which this core is the checker.
-Task<Result<std::optional<ReadResult>>> SingleReader::read_from_data_replica(
-    PartitionRead& read, PlannedReplica data_replica) {
-  if (!rule_.is_nothing_pending(read.command.key, data_replica.node)) co_return std::nullopt;
-  const ReplicaPlan plan = make_single_replica_plan(read.plan, data_replica);
-  PartitionRound round(rounds_, local_replica_, plan,
-                       {.verb = kReadVerb,
-                        .deadline = read.options.deadline,
-                        .data_replica_timeout = ReplicaSelector::get_data_replica_timeout(),
-                        .trace = read.options.trace},
-                       {.command = read.command,
-                        .mode = ReadMode::tracked_data,
-                        .coordinator = read.plan.replicas[0].node},
-                       read.local_result);
-  const bool has_answer = co_await round.run_round();
-  if (round.get_round().is_data_replica_overloaded()) co_return round.get_round().report_failure();
-  if (!has_answer || round.get_round().has_unverified_answer() || !round.decode_answers() ||
-      round.find_result(0) == nullptr) {
-    co_return std::nullopt;
-  }
-  co_return std::move(*round.find_result(0));
 }
 
 // Two equal answers are the result of a quorum. Unlike a read repair, this does not wait for the

@@ -18,15 +18,18 @@ class SingleReader {
         repairer_(repairer),
         metrics_(metrics) {}
 
-  // `may_be_cached` is false if the caller has just missed the cache. The errors are those of
-  // Coordinator::read().
-  Task<Result<ReadResult>> execute_read(PartitionRead read, bool may_be_cached);
+  // Where a read looks for its rows first. It continues with the later sources.
+  enum class FirstSource : uint8_t { cache, preferred_replica, local_disk };
+
+  // The errors are those of Coordinator::read().
+  Task<Result<ReadResult>> execute_read(PartitionRead read, FirstSource source);
+
+  // For a read that has missed the cache. Returns the index in `plan` of the remote replica that a
+  // DataReplicaRound should ask now, or 0 if there is none. Call it once for each read.
+  size_t choose_remote_data_replica(const ReplicaMap& replica_map, const ReadPlan& plan,
+                                    const PartitionKey& key);
 
  private:
-  // Returns nothing if either replica may have a write that the other lacks, or if `data_replica`
-  // fails or is slow.
-  Task<Result<std::optional<ReadResult>>> read_from_data_replica(PartitionRead& read,
-                                                                 PlannedReplica data_replica);
   // The two digest answers of `round` differ. Returns the one that a third replica confirms, or
   // null if there is no current third replica, or if that is slow or confirms neither.
   Task<ReadResult*> read_third_replica(PartitionRead& read, const PartitionRound& round);
