@@ -53,6 +53,8 @@ struct MultiRead {
   bool retains_first_result = true;
   // If set, the caller uses the results of the other keys when one times out.
   bool allows_partial_results = false;
+  // If set, its parts and their responses do not wait to share a send with other messages.
+  bool is_expedited = false;
   std::vector<KeyRead> keys{};  // At most kMaxKeyCount.
 };
 

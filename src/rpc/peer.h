@@ -162,6 +162,11 @@ class Responder {
     }
   }
   void send_error(const Error& error) const;
+  // Sends the response that was just queued without waiting for the batching interval.
+  void expedite_output() const {
+    if (Connection* connection = peer_->find_connection(connection_id_))
+      connection->expedite_output();
+  }
 
  private:
   Peer* peer_;

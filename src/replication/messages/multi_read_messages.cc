@@ -17,8 +17,9 @@ struct RequestHeader {
   MetadataEpoch schema_epoch;
   uint32_t expected_result_bytes = 0;
   bool retains_first_result = false;
+  bool is_expedited = false;
   WIDECORE_FIELDS(consistency, timeout, has_blocking_read_repair, placement_version, schema_epoch,
-                  expected_result_bytes, retains_first_result)
+                  expected_result_bytes, retains_first_result, is_expedited)
 };
 
 enum class OutcomeKind : uint8_t { result, error, discarded };
@@ -32,7 +33,7 @@ void append_multi_read_request(ByteBuffer& output, const MultiRead& read,
                  RequestHeader{options.consistency, timeout, options.has_blocking_read_repair,
                                read.replica_map->get_version(), options.schema_epoch,
                                static_cast<uint32_t>(read.expected_result_bytes),
-                               read.retains_first_result && indexes[0] == 0});
+                               read.retains_first_result && indexes[0] == 0, read.is_expedited});
   append_read_command(output, read.command);
   append_varint(output, indexes.size());
   for (const uint32_t index : indexes) append_sized_bytes(output, read.keys[index].key);
@@ -49,7 +50,8 @@ Result<MultiReadRequest> parse_multi_read_request(Bytes payload, MonotonicTime n
                   .has_blocking_read_repair = header.has_blocking_read_repair,
                   .schema_epoch = header.schema_epoch},
       .expected_result_bytes = header.expected_result_bytes,
-      .retains_first_result = header.retains_first_result};
+      .retains_first_result = header.retains_first_result,
+      .is_expedited = header.is_expedited};
   const uint64_t key_count = reader.read_varint();
   read.keys.resize(std::min<uint64_t>(key_count, MultiRead::kMaxKeyCount));
   for (KeyRead& key_read : read.keys) {

@@ -13,6 +13,8 @@ namespace widecore::replication {
 namespace {
 
 constexpr Duration kAvoidanceDuration = 50ms;
+// A wave with this many keys is a batch by itself, and ends only with the last of its parts.
+constexpr size_t kMinExpeditedKeyCount = 16;
 
 // The receiver of a part gives up first, so that its errors arrive in time. For partial results
 // that must hold with a short timeout too, or one late key would lose all keys of the part.
@@ -191,6 +193,7 @@ bool MultiReadCoordinator::Round::send_part(Part& part) {
       }) != rpc::SendStatus::queued) {
     return false;
   }
+  if (read_.is_expedited) part.replica.peer->expedite_output();
   coordinator_.sent_parts_.increment();
   coordinator_.selector_.record_round(RequestKind::forwarded_read);
   arm_hedge_timer(part, part.start_time);
@@ -337,6 +340,7 @@ Duration MultiReadCoordinator::get_hedge_delay(Duration timeout, MonotonicTime n
 Task<> MultiReadCoordinator::read_partitions(MultiRead& read) {
   WIDECORE_ASSERT(read.keys.size() <= MultiRead::kMaxKeyCount, "key_count={}", read.keys.size());
   multi_reads_.increment();
+  read.is_expedited = read.keys.size() >= kMinExpeditedKeyCount;
   // Only this core is sure to know the schema change for which a blocked table waits.
   const bool is_blocked = cluster_.is_table_blocked(read.command.key.table_id);
   KeyIndexes local_indexes;

@@ -54,6 +54,7 @@ Task<> MultiReadHandler::serve_request(rpc::Responder responder, ByteBuffer payl
     serialize_into(output, local_replica_.is_behind());
     for (const KeyRead& key_read : read.keys) append_key_outcome(output, key_read);
   });
+  if (read.is_expedited) responder.expedite_output();
 }
 
 }  // namespace widecore::replication

@@ -82,6 +82,8 @@ Task<> ReadHandler::respond_to_read(rpc::Responder responder, ReadRequest reques
   const Result<ReadResult> result = co_await read;
   if (!result) co_return responder.send_error(result.error());
   send_result(responder, request, *result);
+  // Its read has already waited for an earlier round and for the log.
+  if (request.mode == ReadMode::after_sync) responder.expedite_output();
 }
 
 // Runs in the same task slice as the end of the read, so `result` is the partition's current state.

@@ -48,6 +48,10 @@ bool ReadRound::await_ready() {
   if (now >= settings_.deadline) return true;
   start_time_ = now;
   factory_.selector_.record_round(settings_.kind);
+  if (settings_.verb.id == kReadVerb.id && !settings_.data_replica_timeout &&
+      !settings_.is_expedited && !is_background(get_scheduling_class())) {
+    settings_.is_expedited = factory_.selector_.try_spend_expedited_round(now);
+  }
   start_required_attempts(now);
   return is_finished_;
 }

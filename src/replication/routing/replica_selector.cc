@@ -23,6 +23,10 @@ constexpr Duration kMaxDataRampPenalty = 250ms;
 constexpr int kMaxMovedReadBurst = 32;
 constexpr Duration kMovedReadInterval = 50ms;
 
+// The sends of expedited rounds take at most about 1% of a core.
+constexpr int kMaxExpeditedRoundBurst = 16;
+constexpr Duration kExpeditedRoundInterval = 2ms;
+
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
 constexpr Duration kBehindPenalty = 5ms;
@@ -34,6 +38,15 @@ constexpr Duration kSuspectPenalty = 1h;
 // A shorter delay is probably a stall of its CPU, after which it still has its cache.
 bool is_persistently_slow(const Replica& replica, MonotonicTime now) {
   return replica.slow_start_time <= now - kMaxResponsiveSilence;
+}
+
+// Takes a token from a bucket that gains one in each `interval`, and is full at `refill_time`.
+bool try_spend_token(MonotonicTime& refill_time, Duration interval, int max_burst,
+                     MonotonicTime now) {
+  const MonotonicTime next_refill_time = std::max(refill_time, now) + interval;
+  if (next_refill_time > now + max_burst * interval) return false;
+  refill_time = next_refill_time;
+  return true;
 }
 
 }  // namespace
@@ -97,11 +110,13 @@ Duration ReplicaSelector::get_max_prompt_latency(MonotonicTime now) const {
 
 bool ReplicaSelector::try_spend_moved_read(Replica& replica, MonotonicTime now) {
   replica.slow_start_time = std::min(replica.slow_start_time, now);
-  if (is_persistently_slow(replica, now)) return true;
-  const MonotonicTime refill_time = std::max(moved_read_refill_time_, now) + kMovedReadInterval;
-  if (refill_time > now + kMaxMovedReadBurst * kMovedReadInterval) return false;
-  moved_read_refill_time_ = refill_time;
-  return true;
+  return is_persistently_slow(replica, now) ||
+         try_spend_token(moved_read_refill_time_, kMovedReadInterval, kMaxMovedReadBurst, now);
+}
+
+bool ReplicaSelector::try_spend_expedited_round(MonotonicTime now) {
+  return try_spend_token(expedited_round_refill_time_, kExpeditedRoundInterval,
+                         kMaxExpeditedRoundBurst, now);
 }
 
 Duration ReplicaSelector::get_min_hedge_delay(RequestKind kind, MonotonicTime now) const {

@@ -72,6 +72,10 @@ class ReplicaSelector {
   // Call at and after that timeout. If false, the round asks again when `elapsed` has doubled.
   bool should_abandon_data_replica(Replica& replica, Duration elapsed, MonotonicTime now);
 
+  // Whether a round that reads the storage of several replicas may have sends of its own. Such
+  // rounds are rare and follow other waits, unless a replica lags or the level demands them.
+  bool try_spend_expedited_round(MonotonicTime now);
+
   // Recording. Each request is followed by one answer, failure or cancellation.
 
   void record_round(RequestKind kind);
@@ -108,6 +112,7 @@ class ReplicaSelector {
   LatencyTracker answer_latencies_[std::to_underlying(RequestKind::forwarded_read) + 1];
   double hedge_budget_ = kMaxHedgeBurst;
   MonotonicTime moved_read_refill_time_;  // When the budget of moved reads is full again.
+  MonotonicTime expedited_round_refill_time_;
 };
 
 }  // namespace widecore::replication
