@@ -25,6 +25,7 @@ void begin_response(Response& response, ConsistencyLevel consistency, Bytes stat
   response.is_statement_prepared = is_prepared;
   response.warnings.clear();
   response.trace = {};
+  response.deadline = kNoDeadline;
   response.applied_tables.clear();
   response.batch_statements.clear();
   response.error_context.operation = OperationKind::other;
@@ -154,7 +155,8 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
   }
   const auto& body = statement->plan->body;
   if (std::holds_alternative<SelectPlan>(body)) {
-    return execute_select(*services_, std::move(statement), parameters, response);
+    return execute_select(*services_, std::move(statement), parameters, context.arrival.latest,
+                          response);
   }
   if (std::holds_alternative<ModificationPlan>(body)) {
     return execute_modification(*services_, session.client_clock, context.arrival,
@@ -281,7 +283,7 @@ std::optional<Task<Result<>>> QueryProcessor::start_request(
   Result<> status = begin_statement(*services_, session, plan, response);
   if (status) [[likely]] {
     status = select.emplace(*services_, std::move(*statement), response)
-                 .bind_request(request.parameters);
+                 .bind_request(request.parameters, arrival.latest);
   }
   if (!status) [[unlikely]]
     return make_failed_task(std::move(status.error()));

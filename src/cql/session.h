@@ -106,6 +106,8 @@ struct Response {
   // On failure, the details for the ERROR message. `accepts_rate_limit_error` is not changed.
   protocol::ErrorContext error_context;
   replication::RequestTrace trace;
+  // Of a SELECT whose timeout counts from its arrival. It also ends the waits for new metadata.
+  MonotonicTime deadline = kNoDeadline;
   // With RetryAction::replan: the tables whose part of a batch is complete.
   std::vector<Uuid> applied_tables;
   // With `applied_tables`: the statements of that batch. Those of unprepared entries may be null.

@@ -28,6 +28,11 @@ Task<Result<>> StatementRunner::run_replan_loop(
     outcome = merge_outcomes(outcome, error.outcome);
     if (error.retry_action == RetryAction::refresh_schema && is_first_failure) {
       CO_RETURN_IF_ERROR(co_await fetch_later_schema(cluster_, refused_epoch, error));
+    } else if (error.retry_action == RetryAction::replan &&
+               get_cached_time() >= response.deadline) {
+      co_return make_error(ErrorCode::timeout,
+                           "the timeout expired while the node waited for new metadata: {}",
+                           error.message);
     } else if (error.retry_action == RetryAction::replan && get_cached_time() < deadline) {
       deadline = std::min(deadline, get_cached_time() + kReplanTimeout);
       if (!response.batch_statements.empty()) {
@@ -35,7 +40,8 @@ Task<Result<>> StatementRunner::run_replan_loop(
       }
       applied_tables.insert(applied_tables.end(), response.applied_tables.begin(),
                             response.applied_tables.end());
-      co_await cluster_.wait_for_epoch(refused_epoch + 1, get_cached_time() + kReplanInterval);
+      co_await cluster_.wait_for_epoch(
+          refused_epoch + 1, std::min(response.deadline, get_cached_time() + kReplanInterval));
       co_await processor_.recompile_statements(batch_statements);
     } else {
       break;

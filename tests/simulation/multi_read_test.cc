@@ -6,6 +6,7 @@
 #include "client/connector.h"
 #include "client/lookup.h"
 #include "cluster/cluster_service.h"
+#include "cql/statement_runner.h"
 #include "simulation/framework/simulated_cluster.h"
 #include "simulation/framework/statements.h"
 #include "storage/store.h"
@@ -207,6 +208,50 @@ TEST_F(MultiReadTest, ShortTimeoutGivesOnePageOrATimeout) {
   }
   EXPECT_GT(timeout_count, 0);
   EXPECT_GT(success_count, 0);
+}
+
+TEST_F(MultiReadTest, ExplicitTimeoutOfALookupCountsFromItsArrival) {
+  for (size_t node = 1; node < kNodeCount; ++node) cluster.get_machine(node).pause_process();
+  for (const std::string_view restriction : {"k = 1", "k IN (1, 2, 3)"}) {
+    const std::string text =
+        fmt::format("SELECT k FROM ks.t WHERE {} USING TIMEOUT 40ms", restriction);
+    const protocol::QueryRequest request{text, {.consistency = ConsistencyLevel::quorum}};
+    cql::Session session;
+    cql::Response response;
+    const Duration start_time = simulation.get_elapsed_time();
+    const Result<> status = simulation.run_task(cluster.get_machine(0), [&] {
+      const MonotonicTime arrival_time = get_monotonic_time() - 30ms;
+      return cluster.get_first_core(0).query_processor->execute_request(
+          session, request, response, {{arrival_time, arrival_time}});
+    });
+    EXPECT_EQ(get_error_code(status), ErrorCode::timeout) << restriction;
+    EXPECT_THAT(simulation.get_elapsed_time() - start_time,
+                testing::AllOf(testing::Gt(9ms), testing::Lt(11ms)))
+        << restriction;
+  }
+}
+
+TEST_F(MultiReadTest, DeadlineOfALookupEndsItsWaitForNewMetadata) {
+  const protocol::QueryRequest request{"SELECT k FROM ks.t WHERE k IN (1, 2, 3) USING TIMEOUT 5ms",
+                                       {.consistency = ConsistencyLevel::quorum}};
+  const server::CoreServices& services = cluster.get_first_core(0);
+  cql::StatementRunner runner(*services.cluster, *services.query_processor);
+  const Duration start_time = simulation.get_elapsed_time();
+  const Result<> status = simulation.run_task(cluster.get_machine(0), [&]() -> Task<Result<>> {
+    const cql::ArrivalInterval arrival{get_monotonic_time(), get_monotonic_time()};
+    cql::Session session;
+    cql::Response response;
+    EXPECT_OK(
+        co_await services.query_processor->execute_request(session, request, response, {arrival}));
+    // As if a replica had refused that execution, because of metadata that this node never gets.
+    Error refusal(ErrorCode::stale_metadata, "the table has changed");
+    refusal.retry_action = RetryAction::replan;
+    co_return co_await runner.replan_request(
+        session, request, {refusal, services.cluster->get_metadata()->get_epoch(), arrival},
+        response);
+  });
+  EXPECT_EQ(get_error_code(status), ErrorCode::timeout);
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 6ms);
 }
 
 // The first exceeds the memory that is reserved for it, and the second also its byte limit.

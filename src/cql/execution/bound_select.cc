@@ -54,19 +54,21 @@ Result<> BoundSelect::bind_keys() {
   return filter.bind_values(plan, context);
 }
 
-Result<> BoundSelect::bind_deadline() {
+Result<> BoundSelect::bind_deadline(MonotonicTime arrival_time) {
   if (consistency == ConsistencyLevel::any && !is_system_table()) {
     return make_invalid_error("consistency level ANY is only supported for writes");
   }
   Duration timeout = is_scan() ? services.options.scan_timeout : services.options.read_timeout;
   RETURN_IF_ERROR(evaluate_timeout(plan.timeout, context, timeout));
+  // A scan, a filter or an aggregate may examine any number of rows, and needs a whole timeout and
+  // short pages to make progress.
+  is_deadline_from_arrival =
+      plan.timeout && !is_scan() && filter.is_empty() && plan.aggregates.empty();
+  has_strict_deadline = is_deadline_from_arrival && keys.size() > 1;
   const MonotonicTime now = get_cached_time();
-  deadline = now + timeout;
-  page_deadline = now + timeout / 2;
-  // A filter or an aggregate may examine any number of rows, and needs short pages to make
-  // progress.
-  has_strict_deadline =
-      plan.timeout && keys.size() > 1 && filter.is_empty() && plan.aggregates.empty();
+  const MonotonicTime start_time = is_deadline_from_arrival ? std::min(arrival_time, now) : now;
+  deadline = start_time + timeout;
+  page_deadline = start_time + timeout / 2;
   return {};
 }
 
@@ -112,12 +114,13 @@ Result<> BoundSelect::bind_page_options(const protocol::QueryParameters& paramet
   return {};
 }
 
-Result<> BoundSelect::bind_request(const protocol::QueryParameters& parameters) {
+Result<> BoundSelect::bind_request(const protocol::QueryParameters& parameters,
+                                   MonotonicTime arrival_time) {
   RETURN_IF_ERROR(bound_values_.bind_values(statement->plan->markers, parameters.values,
                                             parameters.value_names, context));
   RETURN_IF_ERROR(bind_keys());
   consistency = parameters.consistency;
-  RETURN_IF_ERROR(bind_deadline());
+  RETURN_IF_ERROR(bind_deadline(arrival_time));
   return bind_page_options(parameters);
 }
 

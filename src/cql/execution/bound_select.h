@@ -18,9 +18,9 @@ class BoundSelect {
  public:
   BoundSelect(ExecutionServices& execution_services, StatementPointer select_statement);
 
-  // Call first. `parameters` must outlive this object.
+  // Call first. `parameters` must outlive this object. A future `arrival_time` stands for now.
   // Errors: invalid_argument; protocol_error: a foreign paging state.
-  Result<> bind_request(const protocol::QueryParameters& parameters);
+  Result<> bind_request(const protocol::QueryParameters& parameters, MonotonicTime arrival_time);
 
   bool is_scan() const { return plan.restrictions.partition_key.empty(); }
   bool is_system_table() const { return replica_map == nullptr; }
@@ -46,6 +46,8 @@ class BoundSelect {
   MonotonicTime page_deadline;  // After it, a page may end short of its size.
   // If set, a page never ends for lack of time, so the client's timeout bounds the whole lookup.
   bool has_strict_deadline = false;
+  // If set, the time in the socket and the admission queue, and earlier executions, count too.
+  bool is_deadline_from_arrival = false;
   PageOptions page_options;
   BytesList keys;
   LegacyKeys legacy_keys;
@@ -56,7 +58,7 @@ class BoundSelect {
 
  private:
   Result<> bind_keys();
-  Result<> bind_deadline();
+  Result<> bind_deadline(MonotonicTime arrival_time);
   Result<> bind_page_options(const protocol::QueryParameters& parameters);
 
   BoundValues bound_values_;

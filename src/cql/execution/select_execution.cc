@@ -39,9 +39,10 @@ std::optional<Task<Result<>>> SelectExecution::start_page(RequestListener& liste
 }
 
 Task<Result<>> execute_select(ExecutionServices& services, StatementPointer statement,
-                              const protocol::QueryParameters& parameters, Response& response) {
+                              const protocol::QueryParameters& parameters,
+                              MonotonicTime arrival_time, Response& response) {
   SelectExecution execution(services, std::move(statement), response);
-  CO_RETURN_IF_ERROR(execution.bind_request(parameters));
+  CO_RETURN_IF_ERROR(execution.bind_request(parameters, arrival_time));
   co_return co_await execution.read_page();
 }
 

@@ -12,9 +12,11 @@ class SelectExecution {
   SelectExecution(ExecutionServices& services, StatementPointer statement, Response& response)
       : select_(services, std::move(statement)), response_(response) {}
 
-  // Call first. `parameters` must outlive the execution.
-  Result<> bind_request(const protocol::QueryParameters& parameters) {
-    return select_.bind_request(parameters);
+  // Call first. See BoundSelect::bind_request().
+  Result<> bind_request(const protocol::QueryParameters& parameters, MonotonicTime arrival_time) {
+    Result<> status = select_.bind_request(parameters, arrival_time);
+    if (select_.is_deadline_from_arrival) response_.deadline = select_.deadline;
+    return status;
   }
   // Then call one of these two.
   Task<Result<>> read_page();
@@ -30,6 +32,7 @@ class SelectExecution {
 
 // Runs a SelectExecution that the task owns.
 Task<Result<>> execute_select(ExecutionServices& services, StatementPointer statement,
-                              const protocol::QueryParameters& parameters, Response& response);
+                              const protocol::QueryParameters& parameters,
+                              MonotonicTime arrival_time, Response& response);
 
 }  // namespace widecore::cql
