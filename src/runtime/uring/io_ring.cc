@@ -9,6 +9,10 @@
 namespace widecore {
 namespace {
 
+// Most receives fill only the start of a buffer. At a stride of a power of two, those lines would
+// all compete for a few sets of the CPU caches.
+constexpr size_t kReceiveBufferStride = IoRing::kReceiveBufferBytes + 320;
+
 void check_enter_result(int result) {
   WIDECORE_ASSERT(
       result >= 0 || result == -EINTR || result == -ETIME || result == -EAGAIN || result == -EBUSY,
@@ -52,7 +56,8 @@ Result<> IoRing::initialize(std::span<const int> worker_cpus) {
   buffer_descriptors_ =
       AlignedBuffer(align_up(kReceiveBufferCount * sizeof(io_uring_buf), page_bytes), page_bytes);
   std::memset(buffer_descriptors_.data(), 0, buffer_descriptors_.size());
-  receive_buffers_ = AlignedBuffer(kReceiveBufferCount * kReceiveBufferBytes);
+  receive_buffers_ =
+      AlignedBuffer(align_up(kReceiveBufferCount * kReceiveBufferStride, page_bytes));
   io_uring_buf_reg registration{
       .ring_addr = reinterpret_cast<uintptr_t>(buffer_descriptors_.data()),
       .ring_entries = kReceiveBufferCount,
@@ -69,7 +74,7 @@ char* IoRing::provide_receive_buffer(uint16_t index) {
   // some kernel headers. The tail overlays the reserved field of the first descriptor.
   auto* const descriptors = reinterpret_cast<io_uring_buf*>(buffer_descriptors_.data());
   const uint16_t tail = descriptors[0].resv;
-  char* const buffer = receive_buffers_.data() + index * kReceiveBufferBytes;
+  char* const buffer = receive_buffers_.data() + index * kReceiveBufferStride;
   io_uring_buf& descriptor = descriptors[tail % kReceiveBufferCount];
   descriptor.addr = reinterpret_cast<uintptr_t>(buffer);
   descriptor.len = kReceiveBufferBytes;
