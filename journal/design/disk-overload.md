@@ -80,3 +80,11 @@ The restart has about 80,000 reads without the handover, and 440,000 with it.
 The warmer's priority was not adopted. On a disk of its own it had loaded the cache in 0.7 s instead of 3.6 s, but on a shared one it delays the reads of the other nodes.
 A pace that follows the receivers' disks was not built. With a cache of many gigabytes the surge lasts for minutes, so such a node needs a longer `drain_timeout_ms`, or disks that sustain the surge.
 A busy node now takes 5 s longer to stop.
+
+## Late writes at the onset
+
+`SlowDeviceDelaysFewRequests` failed with 11 late writes against a limit of 10, after a change that only altered its execution. Six seeds had 0 to 8 before that change, and 1 to 11 after it.
+In the failing seed they all fell into the first 50 ms: `ReadQueue` lowered its depth of 32 only once in 20 ms, and by the square root of the excess, so the device's queue reached 6 ms.
+
+The depth now also falls at once, in proportion, when more consecutive reads than the depth took twice the target latency. A pause of the core cannot cause that, because it delays only the reads in flight.
+Eight seeds then had 0 or 1 late writes. This was measured in the simulator only.

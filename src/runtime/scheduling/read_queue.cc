@@ -25,13 +25,25 @@ void ReadQueue::record_latency(Duration latency) {
   base_latency_ = std::min(base_latency_, latency);
   latency_sum_ += latency;
   ++read_count_;
+  // A queue can grow within a report period until it makes log syncs late. A pause of this core
+  // makes only the reads in flight slow, so it takes more of them than the depth.
+  const Duration target_latency = get_target_latency();
+  consecutive_slow_read_count_ =
+      latency > 2 * target_latency ? consecutive_slow_read_count_ + 1 : 0;
+  if (consecutive_slow_read_count_ > depth_ && depth_ > 2 * kMinDepth) {
+    consecutive_slow_read_count_ = 0;
+    depth_ = std::max(depth_ * to_seconds(target_latency) / to_seconds(latency), 2 * kMinDepth);
+  }
+}
+
+Duration ReadQueue::get_target_latency() const {
+  return std::max(base_latency_ + max_added_latency_, base_latency_ * kLatencySpread);
 }
 
 void ReadQueue::adjust_depth() {
   if (read_count_ == 0) return;
   const Duration mean_latency = std::exchange(latency_sum_, {}) / std::exchange(read_count_, 0);
-  const Duration target_latency =
-      std::max(base_latency_ + max_added_latency_, base_latency_ * kLatencySpread);
+  const Duration target_latency = get_target_latency();
   // The additive term gives a stable depth to cores whose targets differ.
   depth_ += 1;
   if (mean_latency > target_latency) {

@@ -27,11 +27,14 @@ class ReadQueue {
   // A read takes this many units divided by the depth.
   static constexpr size_t kUnitCount = 1024;
 
+  Duration get_target_latency() const;
+
   const Duration max_added_latency_;
   Semaphore units_{kUnitCount};
   double depth_ = kMaxDepth;
   // The latency of a read that finds no queue in the device.
   Duration base_latency_ = 1s;
+  uint32_t consecutive_slow_read_count_ = 0;
 
   // Since the last adjustment.
   Duration latency_sum_{};
