@@ -36,6 +36,21 @@ A first run of 100 processes on one busy machine failed nearly every measure: al
 scheduler gave them one share between them, and some did not answer for 5 s. With a session for each node, and
 2,000 operations/s instead of 5,000, only one stall remained.
 
+## Connections of the metadata leader
+
+One of 1,000 idle machines had 790 connections, and the simulation showed at most 87. The simulation had measured 80 s after the formation,
+before the first purge round. Over five minutes it shows two causes, both on the leader:
+
+| Cause | Change |
+|---|---|
+| Each node confirms its metadata with the leader before its purge rounds, every 150 s, and a connection lasts 60 s | The ids form blocks of about the square root of the node count, and the first live node of each relays for the others. Relayed barriers already existed for broken links. After a failure or one second, the node calls the leader itself. |
+| The leader asks every node which timestamp floors it needs, every 300 s | It asks that many random nodes, each of which asks a part of the others. |
+
+Clusters of up to 32 nodes are unchanged. At 120 simulated nodes, the leader gained 73 connections during purge rounds with only the second change, and gains 22 with both.
+
+A third cause remains. If a keyspace has a batch log, each node raises a cutoff on the replicas of all 256 buckets and reads them, in every round.
+One node could do that for all, but the result is valid only relative to the replay counts that each round has probed, so sharing it needs a new safety argument.
+
 ## Long slices at 1,000 nodes
 
 A temporary probe in the simulation took the CPU time between yield checks, with a backtrace from a 200 us timer. It overstates: 1,000 nodes

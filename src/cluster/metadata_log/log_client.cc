@@ -1,5 +1,6 @@
 #include "cluster/metadata_log/log_client.h"
 
+#include "cluster/fan_out.h"
 #include "model/features.h"
 #include "model/quorum_rule.h"
 #include "model/schema_size.h"
@@ -153,8 +154,46 @@ Task<Result<>> LogClient::change_topology(const TopologyChange& change) {
 
 Task<Result<>> LogClient::catch_up_with_log() {
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
-  CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
+  if (!co_await try_relayed_barrier()) {
+    CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
+  }
   co_return co_await replica_.wait_until_published(replica_.get_epoch(), deadline);
+}
+
+// The ids are divided into blocks, and the first node of each that is up relays for the others.
+const NodeInfo* LogClient::find_barrier_relay() const {
+  const Topology& topology = replica_.get_topology();
+  const NodeId local_id = raft_.get_local_node_id();
+  if (local_id >= topology.nodes.size() || raft_.get_server().get_leader() != raft::kNoServer) {
+    return nullptr;
+  }
+  const size_t block_size = get_fan_out(topology.nodes.size());
+  if (block_size == topology.nodes.size()) return nullptr;
+  for (size_t id = local_id - local_id % block_size; id < local_id; ++id) {
+    if (topology.is_active(id) && failure_detector_.is_node_up(id)) return &topology.nodes[id];
+  }
+  return nullptr;
+}
+
+// Every node needs a barrier for each purge round, which would keep a connection to the leader.
+Task<bool> LogClient::try_relayed_barrier() {
+  const NodeInfo* relay = find_barrier_relay();
+  if (relay == nullptr) co_return false;
+  const rpc::Endpoint relay_endpoint = relay->get_endpoint();
+  const MonotonicTime deadline = get_monotonic_time() + kPeerFetchTimeout;
+  for (const rpc::Endpoint& voter : list_voters()) {
+    const Duration timeout = deadline - get_monotonic_time();
+    if (timeout <= Duration::zero()) break;
+    Result<LogUpdate> update = co_await transport_.call(
+        relay_endpoint,
+        RelayedRequest<BarrierRequest>{voter.address, {replica_.get_epoch()}, voter.host_id},
+        timeout);
+    if (!update) continue;
+    last_leader_ = voter;
+    replica_.apply_update(std::move(*update));
+    co_return true;
+  }
+  co_return false;
 }
 
 // A majority of the voters has saved each successful change, so half of them include one of these.

@@ -56,6 +56,10 @@ class LogClient {
   // Raises Schema::feature_level to that of this version, if all nodes support it.
   Task<> try_raise_feature_level();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
+  // Returns null if the local node should call the leader itself, as a voter and a relay do.
+  const NodeInfo* find_barrier_relay() const;
+  // Like apply_committed_entries(), through the relay. Returns false if that fails or is absent.
+  Task<bool> try_relayed_barrier();
   // Whether a barrier has shown that the entry `epoch` was not committed yet at `time`.
   bool is_committed_after(MetadataEpoch epoch, MonotonicTime time) const;
   Task<Result<ChangeOutcome>> decide_schema_change(const SchemaChange& change,

@@ -1,6 +1,7 @@
 #include "convergence/purge/floor_service.h"
 
 #include "base/logging.h"
+#include "cluster/fan_out.h"
 #include "convergence/purge/purge_service.h"
 #include "model/alias.h"
 #include "model/features.h"
@@ -84,7 +85,9 @@ Task<> FloorService::start_service() {
   co_await run_on_all_cores([this] { cores_[get_core_id()].gate->set_may_lack_floors(true); });
   spawn(SchedulingClass::system, confirm_loaded_floors());
   rpc_.register_call_handler<NeededFloorsRequest>(
-      [this](rpc::Endpoint /*source*/, NeededFloorsRequest) { return collect_needed_floors(); });
+      [this](rpc::Endpoint /*source*/, NeededFloorsRequest request) {
+        return collect_needed_floors(std::move(request));
+      });
   rpc_.register_call_handler<EstimatedFloorsRequest>(
       [this](rpc::Endpoint /*source*/, EstimatedFloorsRequest request) {
         return estimate_local_floors(request);
@@ -130,7 +133,7 @@ FloorInstallation FloorService::find_installation(WallSeconds time) const {
   return {};
 }
 
-Task<Result<NeededFloors>> FloorService::collect_needed_floors() {
+Task<Result<NeededFloors>> FloorService::collect_local_floors() {
   const auto list_floors = [this, purge_time = clock_.get_purge_seconds()] {
     return list_needed_floors(cores_[get_core_id()], purge_time);
   };
@@ -141,24 +144,47 @@ Task<Result<NeededFloors>> FloorService::collect_needed_floors() {
   co_return floors;
 }
 
+// The nodes form a tree, so that the leader needs no connection to each.
+Task<Result<NeededFloors>> FloorService::collect_needed_floors(NeededFloorsRequest request) {
+  const auto metadata = cores_[0].cluster->get_metadata();
+  std::vector<NodeId>& nodes = request.delegated_nodes;
+  std::erase_if(nodes, [&](NodeId id) { return id >= metadata->get_nodes().size(); });
+  const MonotonicTime deadline = get_monotonic_time() + request.timeout_ms * 1ms;
+  const size_t fan_out = cluster::get_fan_out(nodes.size());
+  std::vector<Task<Result<NeededFloors>>> calls;
+  calls.push_back(collect_local_floors());
+  for (size_t child_index = 0; child_index < fan_out; ++child_index) {
+    NeededFloorsRequest child_request{.timeout_ms = request.timeout_ms / 2};
+    for (size_t index = child_index + fan_out; index < nodes.size(); index += fan_out) {
+      child_request.delegated_nodes.push_back(nodes[index]);
+    }
+    calls.push_back(rpc_.call(metadata->get_node(nodes[child_index]).get_endpoint(),
+                              std::move(child_request), deadline));
+  }
+  NeededFloors needed_floors;
+  for (const Result<NeededFloors>& floors : co_await when_all(std::move(calls))) {
+    if (!floors) continue;
+    for (const auto& [id, floor] : *floors) raise_floor(needed_floors, id, floor);
+    co_await yield_if_needed();
+  }
+  co_return needed_floors;
+}
+
 Task<Result<>> FloorService::raise_floors() {
   cluster::ClusterService& cluster = *cores_[0].cluster;
   const auto metadata = cluster.get_metadata();
   if (!is_feature_enabled(metadata->get_schema(), Feature::timestamp_floors)) co_return Result<>();
-  std::vector<Task<Result<NeededFloors>>> calls;
+  NeededFloorsRequest request{.timeout_ms = kCallTimeout / 1ms};
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
-    if (!cluster.is_node_up(node.id)) continue;
-    calls.push_back(node.id == metadata->get_local_node_id()
-                        ? collect_needed_floors()
-                        : rpc_.call(node.get_endpoint(), NeededFloorsRequest(),
-                                    get_monotonic_time() + kCallTimeout));
+    if (node.id == metadata->get_local_node_id() || !cluster.is_node_up(node.id)) continue;
+    request.delegated_nodes.push_back(node.id);
+  }
+  // With a new tree each time, one broken link cannot hide a node for long.
+  if (const size_t count = request.delegated_nodes.size(); cluster::get_fan_out(count) < count) {
+    std::ranges::shuffle(request.delegated_nodes, get_random());
   }
   FloorChange change;
-  for (const Result<NeededFloors>& floors : co_await when_all(std::move(calls))) {
-    if (!floors) continue;
-    for (const auto& [id, floor] : *floors) raise_floor(change.raised_floors, id, floor);
-    co_await yield_if_needed();
-  }
+  CO_ASSIGN_OR_RETURN(change.raised_floors, co_await collect_needed_floors(std::move(request)));
 
   // The periods are aligned, so that the tables with equal options share one schema change.
   const WallSeconds now = clock_.get_purge_seconds();

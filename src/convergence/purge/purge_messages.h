@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "convergence/purge/purge_state.h"
+#include "model/placement.h"
 #include "rpc/verb.h"
 
 // The calls of purge rounds. They go to core 0 of a node.
@@ -87,11 +88,14 @@ struct PurgeResetRequest {
 // The timestamp floors that a node needs to purge its tombstones, if they are above the present.
 using NeededFloors = std::map<TableId, Timestamp>;
 
+// The response also covers those of `delegated_nodes` that answer the receiver in `timeout_ms`.
 struct NeededFloorsRequest {
   static constexpr rpc::Verb kVerb{150, rpc::Lane::bulk, SchedulingClass::system};
   using Response = NeededFloors;
 
-  WIDECORE_FIELDS()
+  std::vector<NodeId> delegated_nodes;
+  uint32_t timeout_ms = 0;
+  WIDECORE_FIELDS(delegated_nodes, timeout_ms)
 };
 
 // Returns the estimated floors that cover all that the node has purged. The node first applies the

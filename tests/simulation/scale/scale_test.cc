@@ -1,6 +1,8 @@
 // A large cluster of complete nodes in the simulation. WIDECORE_SCALE_NODES sets its size.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <cmath>
 #include <cstdlib>
 #include <deque>
 
@@ -168,6 +170,36 @@ class ScaleTest : public testing::Test {
     EXPECT_LE(connection_count, kMaxIdleConnectionCount);
   }
 
+  void form_cluster_with_table() {
+    for (size_t index = 0; index < members_.size(); ++index) start_node(index);
+    ASSERT_TRUE(wait_on_all_nodes("formation", 5min, [this](const Member& member) {
+      return count_serving_peers(member) == members_.size();
+    }));
+    execute_statement(
+        "CREATE KEYSPACE ks WITH replication = "
+        "{'class': 'NetworkTopologyStrategy', 'replication_factor': 3}");
+    execute_statement("CREATE TABLE ks.t (k bigint PRIMARY KEY)");
+  }
+
+  // Covers two purge rounds of each range, and the leader's poll for timestamp floors.
+  void check_periodic_connections() {
+    simulation_.run_for(80s);  // The connections of the formation expire.
+    const std::vector<double> idle_counts = read_metric_of_all_nodes("widecore_rpc_connections");
+    double added_count = 0;
+    double max_count = 0;
+    for (Duration elapsed{}; elapsed < server::Configuration().purge_margin_s; elapsed += 30s) {
+      simulation_.run_for(30s);
+      const std::vector<double> counts = read_metric_of_all_nodes("widecore_rpc_connections");
+      for (size_t index = 0; index < counts.size(); ++index) {
+        added_count = std::max(added_count, counts[index] - idle_counts[index]);
+        max_count = std::max(max_count, counts[index]);
+      }
+    }
+    fmt::print("connections during purge rounds: at most {}, or {} more\n", max_count, added_count);
+    // A node has children in two trees, and a bulk connection from and to each of six peers.
+    EXPECT_LE(added_count, 2 * std::ceil(std::sqrt(members_.size())) + 12);
+  }
+
   // Fails the test if a node outside `failing_rack` is marked down from now on.
   void forbid_down_marks(std::string_view failing_rack) {
     for (const Member& member : members_) {
@@ -231,6 +263,21 @@ TEST_F(ScaleTest, FormsServesAndSurvivesTheRestartOfARack) {
   start_node(node_count);
   ASSERT_TRUE(wait_on_all_nodes("join", 1min, sees_serving_count(node_count + 1)));
   check_quorum_traffic();
+}
+
+// In a smaller cluster, the leader has a connection to most nodes anyway.
+TEST_F(ScaleTest, PurgeRoundsDoNotConnectTheLeaderToAllNodes) {
+  while (members_.size() < 120) add_member();
+  ASSERT_NO_FATAL_FAILURE(form_cluster_with_table());
+  check_periodic_connections();
+}
+
+// Each node reads all buckets of a batch log in its purge rounds.
+TEST_F(ScaleTest, KnownIssueBatchLogConnectsAllNodes) {
+  ASSERT_NO_FATAL_FAILURE(form_cluster_with_table());
+  execute_statement(
+      "BEGIN BATCH INSERT INTO ks.t (k) VALUES (1); INSERT INTO ks.t (k) VALUES (2); APPLY BATCH");
+  EXPECT_NONFATAL_FAILURE(check_periodic_connections(), "added_count");
 }
 
 }  // namespace
