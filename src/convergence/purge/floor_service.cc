@@ -158,8 +158,8 @@ Task<Result<NeededFloors>> FloorService::collect_needed_floors(NeededFloorsReque
     for (size_t index = child_index + fan_out; index < nodes.size(); index += fan_out) {
       child_request.delegated_nodes.push_back(nodes[index]);
     }
-    calls.push_back(rpc_.call(metadata->get_node(nodes[child_index]).get_endpoint(),
-                              std::move(child_request), deadline));
+    calls.push_back(
+        rpc_.call(metadata->get_node(nodes[child_index]).get_endpoint(), child_request, deadline));
   }
   NeededFloors needed_floors;
   for (const Result<NeededFloors>& floors : co_await when_all(std::move(calls))) {
