@@ -332,7 +332,7 @@ Task<> Store::Components::run_cache_compression_loop() {
     co_await sleep_for(interval);
     const double read_rate = (disk_reads.get_value() - initial_read_count) / to_seconds(interval);
     if (read_rate < kLowDiskReadRate && get_foreground_load() > kBusyLoad) continue;
-    co_await cache.compress_cold_partitions();
+    co_await cache.compress_partitions();
   }
 }
 

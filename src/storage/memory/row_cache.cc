@@ -7,6 +7,8 @@
 namespace widecore::storage {
 namespace {
 
+using Codecs = CompressedPartition::Codecs;
+
 constexpr size_t kCapacityPerBucket = 512;
 // These three bound the time of one insertion or write.
 constexpr size_t kMaxRelocatedBytes = 256_KiB;
@@ -18,7 +20,7 @@ constexpr size_t kMaxUnsplitSize = 32_KiB;
 constexpr uint8_t kMinSplitReadCount = 15;
 // A partition with a large row is evicted after this many small writes without a read.
 constexpr uint8_t kMaxExpensiveMergeCount = 8;
-constexpr size_t kMinCompressedSize = 512;
+constexpr size_t kMinCompressedSize = 384;
 // The entry, the key and the start of the contents.
 constexpr size_t kEntryPrefetchSize = 256;
 
@@ -123,11 +125,17 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
   heads_estimator_.record_read(command);
   policy_.record_read(*entry);
   if (entry->is_compressed()) {
-    if (!policy_.is_hot(*entry)) {
-      select_from_partition(command, get_plain_contents(*entry), result);
+    entry->prefetch_contents();
+    const CompressedPartition partition(entry->get_contents());
+    if (partition.is_dense() ? partition.get_pending_changes().empty() : !policy_.is_hot(*entry)) {
+      select_from_contents(command, *entry, result);
       return true;
     }
-    decompress_entry(entry);
+    // Later reads then decode only their rows.
+    partition.decompress_partition(plain_contents_, scratch_);
+    select_from_partition(command, plain_contents_, result);
+    store_dense(entry, plain_contents_);
+    return true;
   }
   if (entry->is_unsplit() && should_split(*entry)) [[unlikely]] {
     replace_entry(entry, PackedPartition::create<Entry>(key.key, entry->get_contents(),
@@ -163,8 +171,16 @@ bool RowCache::read_demoted(Entry& entry, const ReadCommand& command, ReadResult
   if (!GroupHeads::can_serve_slice(command.slice) || !entry.heads.is_valid_for(command))
     return false;
   policy_.record_read(entry);
-  select_from_partition(command, get_plain_contents(entry), result);
+  entry.prefetch_contents();
+  select_from_contents(command, entry, result);
   return true;
+}
+
+void RowCache::select_from_contents(const ReadCommand& command, const Entry& entry,
+                                    ReadResult& result) {
+  if (!entry.is_compressed()) return select_from_partition(command, entry.get_contents(), result);
+  CompressedPartition(entry.get_contents()).decompress_rows(command, plain_contents_, scratch_);
+  select_from_partition(command, plain_contents_, result);
 }
 
 bool RowCache::should_split(const Entry& entry) const {
@@ -178,6 +194,7 @@ void RowCache::replace_entry(Entry*& entry, Entry* replacement) {
   replacement->heads = entry->heads;
   replacement->is_demoted = entry->is_demoted;
   replacement->is_incompressible = entry->is_incompressible;
+  replacement->lacks_dense_form = entry->lacks_dense_form;
   replacement->expensive_merge_count = entry->expensive_merge_count;
   CachePolicy::replace_node(*entry, *replacement);
   PackedPartition::destroy(std::exchange(entry, replacement));
@@ -303,15 +320,10 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
 }
 
 void RowCache::apply_change_to_demoted(Entry*& entry, Bytes change) {
-  if (!entry->heads.can_merge_change(change)) return remove_entry(*entry);
-  if (!entry->is_compressed() || !try_add_pending_change(entry, change)) {
-    if (!entry->heads.merge_change(get_plain_contents(*entry), change, second_scratch_, heads_)) {
-      return remove_entry(*entry);
-    }
-    replace_entry(entry, PackedPartition::create<Entry>(entry->get_key(), heads_.partition, nullptr,
-                                                        get_source(entry->hash)));
-    update_size(*entry);
+  if (!entry->heads.merge_change(get_plain_contents(*entry), change, scratch_, heads_)) {
+    return remove_entry(*entry);
   }
+  store_dense(entry, heads_.partition);
   enforce_capacity();
 }
 
@@ -365,12 +377,12 @@ Task<> RowCache::reset_read_counts(TableId table_id) {
   });
 }
 
-Task<> RowCache::compress_cold_partitions() {
+Task<> RowCache::compress_partitions() {
   if (!std::exchange(has_evicted_, false)) co_return;
   co_await visit_links([&](Entry*& entry) {
     const bool is_eligible = !entry->is_compressed() && !entry->is_incompressible &&
-                             entry->get_blocks() == nullptr && policy_.is_cold(*entry) &&
-                             !CachePolicy::is_in_window(*entry) &&
+                             (!entry->lacks_dense_form || policy_.is_cold(*entry)) &&
+                             entry->get_blocks() == nullptr && !CachePolicy::is_in_window(*entry) &&
                              entry->get_contents().size() >= kMinCompressedSize;
     if (is_eligible) compress_entry(entry);
     return is_eligible;
@@ -380,8 +392,26 @@ Task<> RowCache::compress_cold_partitions() {
 void RowCache::compress_entry(Entry*& entry) {
   entry->prefetch_contents();
   const Bytes contents = entry->get_contents();
-  entry->is_incompressible = !CompressedPartition::compress_partition(contents, scratch_);
-  if (!entry->is_incompressible) store_compressed(entry, contents.size() - scratch_.size());
+  const bool is_cold = policy_.is_cold(*entry);
+  if (CompressedPartition::compress_partition(
+          contents, is_cold ? Codecs::dense_or_lz4 : Codecs::dense, scratch_, second_scratch_)) {
+    return store_compressed(entry, contents.size() - scratch_.size());
+  }
+  (is_cold ? entry->is_incompressible : entry->lacks_dense_form) = true;
+}
+
+void RowCache::store_dense(Entry*& entry, Bytes partition) {
+  const bool is_small = partition.size() <= kMaxUnsplitSize;
+  if (is_small && CompressedPartition::compress_partition(partition, Codecs::dense, scratch_,
+                                                          second_scratch_)) {
+    return store_compressed(entry, partition.size() - scratch_.size());
+  }
+  const PartitionKey key = entry->get_key();
+  const AllocationSource source = get_source(entry->hash);
+  replace_entry(entry, is_small || entry->is_demoted
+                           ? PackedPartition::create<Entry>(key, partition, nullptr, source)
+                           : PackedPartition::create<Entry>(key, partition, source));
+  update_size(*entry);
 }
 
 void RowCache::store_compressed(Entry*& entry, uint32_t saved_bytes) {
@@ -407,8 +437,8 @@ bool RowCache::try_add_pending_change(Entry*& entry, Bytes change) {
 Bytes RowCache::get_plain_contents(const Entry& entry) {
   entry.prefetch_contents();
   if (!entry.is_compressed()) return entry.get_contents();
-  CompressedPartition(entry.get_contents()).decompress_partition(scratch_, second_scratch_);
-  return scratch_;
+  CompressedPartition(entry.get_contents()).decompress_partition(plain_contents_, scratch_);
+  return plain_contents_;
 }
 
 void RowCache::decompress_entry(Entry*& entry) {

@@ -90,8 +90,8 @@ class RowCache {
   Task<> reset_read_counts(TableId table_id);
 
   // If anything was evicted since the previous call, compresses the small partitions of the main
-  // queue that are cold. It yields.
-  Task<> compress_cold_partitions();
+  // queue. It yields.
+  Task<> compress_partitions();
 
   void remove_partition(const HashedKey& key);
   // Removes the partitions of `span`, in all tables, that were cached at the call.
@@ -129,6 +129,7 @@ class RowCache {
     // miss, and their insertion replaces the entry.
     bool is_demoted = false;
     bool is_incompressible = false;
+    bool lacks_dense_form = false;      // LZ4 is tried once it is cold.
     uint8_t expensive_merge_count = 0;  // Since the last read.
 
     bool is_compressed() const { return saved_bytes != 0; }
@@ -155,10 +156,15 @@ class RowCache {
   void compress_entry(Entry*& entry);
   // Makes scratch_, which has a CompressedPartition, the contents of `entry`.
   void store_compressed(Entry*& entry, uint32_t saved_bytes);
+  // Makes `partition`, which is in neither scratch buffer, the contents of `entry`, in the dense
+  // form if it has one.
+  void store_dense(Entry*& entry, Bytes partition);
   // Returns false, with nothing changed, if the compressed `entry` should be decompressed instead.
   bool try_add_pending_change(Entry*& entry, Bytes change);
-  // The result is in scratch_ if `entry` is compressed.
+  // The result is in plain_contents_ if `entry` is compressed.
   Bytes get_plain_contents(const Entry& entry);
+  // `entry` must have no blocks.
+  void select_from_contents(const ReadCommand& command, const Entry& entry, ReadResult& result);
   void decompress_entry(Entry*& entry);
   // Makes heads_ the contents of `entry` if `are_valid`, and otherwise just its header.
   void store_heads(Entry*& entry, bool are_valid);
@@ -192,6 +198,7 @@ class RowCache {
   uint8_t eviction_count_ = 0;  // It wraps.
   ByteBuffer scratch_;
   ByteBuffer second_scratch_;
+  ByteBuffer plain_contents_;
   ReadResult heads_;
 };
 

@@ -81,7 +81,7 @@ TEST_F(CacheDemotionTest, GivesSameResultsAsWholePartitions) {
   size_t demoted_hit_count = 0;
   for (WallSeconds now = 1000; now < 80'000 && !HasFailure(); ++now) {
     if (now % 200 == 0) {
-      simulation.run_task(machine, [&] { return cache_.compress_cold_partitions(); });
+      simulation.run_task(machine, [&] { return cache_.compress_partitions(); });
     }
     const size_t index = random_.draw_below(kPartitionCount);
     if (random_.draw_bool(0.03)) {

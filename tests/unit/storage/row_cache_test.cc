@@ -132,7 +132,7 @@ TEST_F(RowCacheTest, CompressesColdPartitionsOnlyWhenFullAndServesThemUnchanged)
   SimulatedMachine& machine = simulation.add_machine({});
   machine.start_process([]() -> Task<> { co_return; });
   const auto compress_partitions = [&] {
-    simulation.run_task(machine, [&] { return cache_.compress_cold_partitions(); });
+    simulation.run_task(machine, [&] { return cache_.compress_partitions(); });
   };
   for (int index = 0; index < 500; ++index) access_partition(std::to_string(index));
   const size_t half_full_bytes = cache_.get_memory_bytes();
@@ -173,8 +173,7 @@ TEST_F(RowCacheTest, WritesKeepAPartitionCompressedAndGiveSameResultAsMerge) {
     cache_.insert_partition(cache_.hash_key(make_key(std::to_string(index))), partition);
   }
   Simulation simulation(1);
-  simulation.run_task(simulation.add_machine({}),
-                      [&] { return cache_.compress_cold_partitions(); });
+  simulation.run_task(simulation.add_machine({}), [&] { return cache_.compress_partitions(); });
   Random random(1);
   size_t still_compressed_count = 0;
   for (int index = 0; index < 300; index += 3) {
@@ -331,8 +330,7 @@ TEST_F(RowCacheTest, InsertionOfHeadsReadsTheHeaderOfACompressedPartition) {
     cache_.insert_partition(cache_.hash_key(make_key(std::to_string(index))), partition);
   }
   Simulation simulation(1);
-  simulation.run_task(simulation.add_machine({}),
-                      [&] { return cache_.compress_cold_partitions(); });
+  simulation.run_task(simulation.add_machine({}), [&] { return cache_.compress_partitions(); });
   ASSERT_LT(cache_.get_memory_bytes(), kCapacity / 2);
   for (int index = 0; index < 2000; index += 10) {
     const std::string key_bytes = std::to_string(index);
