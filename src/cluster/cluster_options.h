@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "base/uuid.h"
+#include "model/features.h"
 #include "runtime/clock.h"
 #include "runtime/socket_address.h"
 
@@ -52,6 +53,8 @@ struct ClusterOptions {
   // The lowest seed waits this long for a member to connect before it founds a cluster. A member
   // may first have to time out a connection attempt from before the start of the seed's machine.
   Duration founding_delay = 3s;
+  // Only a simulation lowers it, to run a cluster whose upgrade is incomplete.
+  uint16_t max_feature_level = kLatestFeatureLevel;
   std::string datacenter = "datacenter1";
   std::string rack = "rack1";
 

@@ -259,9 +259,11 @@ std::string_view get_node_state_name(NodeState state) {
   return kNames[std::to_underlying(state)];
 }
 
-Node::Node(Configuration configuration, std::optional<Duration> founding_delay)
+Node::Node(Configuration configuration, std::optional<Duration> founding_delay,
+           std::optional<uint16_t> max_feature_level)
     : configuration_(std::move(configuration)),
       founding_delay_(founding_delay),
+      max_feature_level_(max_feature_level),
       services_by_core_(get_core_count()) {}
 
 Node::~Node() = default;
@@ -359,6 +361,7 @@ Task<Result<>> Node::open_stores() {
 Task<Result<>> Node::create_replica_services() {
   cluster::ClusterOptions cluster_options = co_await make_cluster_options(configuration_);
   if (founding_delay_) cluster_options.founding_delay = *founding_delay_;
+  if (max_feature_level_) cluster_options.max_feature_level = *max_feature_level_;
   cluster_options.has_stored_data = co_await has_stored_data(*this);
   CO_ASSIGN_OR_RETURN(cluster_options.cluster_id,
                       co_await load_configured_cluster_id(configuration_));

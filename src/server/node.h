@@ -79,8 +79,9 @@ bool is_setting_reloadable(std::string_view name);
 // Ownership: core 0. Once started, it must live until the process ends.
 class Node {
  public:
-  // `founding_delay` overrides the default of ClusterOptions::founding_delay.
-  explicit Node(Configuration configuration, std::optional<Duration> founding_delay = {});
+  // `founding_delay` and `max_feature_level` override the defaults of ClusterOptions.
+  explicit Node(Configuration configuration, std::optional<Duration> founding_delay = {},
+                std::optional<uint16_t> max_feature_level = {});
   ~Node();
 
   // Recovers the data, founds or joins the cluster, and completes when the node serves CQL. After
@@ -130,6 +131,7 @@ class Node {
 
   Configuration configuration_;
   const std::optional<Duration> founding_delay_;
+  const std::optional<uint16_t> max_feature_level_;
   NodeState state_ = NodeState::starting;
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<convergence::RepairScheduler> repair_scheduler_;

@@ -266,7 +266,7 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_join(
       .replaced_address = options_.replaced_host_id ? SocketAddress() : options_.replaced_address,
       .has_configured_host_id = options_.host_id.has_value(),
       .replaced_host_id = options_.replaced_host_id,
-      .feature_level = kLatestFeatureLevel,
+      .feature_level = options_.max_feature_level,
       .ignore_msb = options_.ignore_msb,
       .has_stored_data = options_.has_stored_data,
       .is_takeover_forced = progress_.is_takeover_forced()};
@@ -298,22 +298,24 @@ MetadataState ClusterFormation::make_initial_state(NodeInfo local_node) const {
   std::vector<RingNode> ring_nodes = {{local_node.datacenter, local_node.rack}};
   allocate_tokens(ring_nodes, {options_.replica_groupings, options_.tokens_per_node});
   local_node.tokens = std::move(ring_nodes[0].tokens);
+  const auto schema =
+      std::make_shared<const Schema>(Schema{.version = *identity_.cluster_id,
+                                            .type_history = std::make_shared<TypeHistory>(),
+                                            .feature_level = options_.max_feature_level});
+  const bool is_grouped =
+      options_.replica_groupings != 0 && is_feature_enabled(*schema, Feature::grouped_tokens);
   MetadataState state{
       .epoch = kFirstEpoch,
-      .topology = std::make_shared<const Topology>(
-          Topology{.epoch = kFirstEpoch,
-                   .cluster_id = *identity_.cluster_id,
-                   .cluster_name = options_.cluster_name,
-                   .ignore_msb = options_.ignore_msb,
-                   .tokens_per_node = options_.tokens_per_node,
-                   .nodes = {std::move(local_node)},
-                   .replica_groupings = options_.replica_groupings,
-                   .token_grouping = options_.replica_groupings == 0 ? TokenGrouping::ungrouped
-                                                                     : TokenGrouping::grouped}),
-      .schema =
-          std::make_shared<const Schema>(Schema{.version = *identity_.cluster_id,
-                                                .type_history = std::make_shared<TypeHistory>(),
-                                                .feature_level = kLatestFeatureLevel}),
+      .topology = std::make_shared<const Topology>(Topology{
+          .epoch = kFirstEpoch,
+          .cluster_id = *identity_.cluster_id,
+          .cluster_name = options_.cluster_name,
+          .ignore_msb = options_.ignore_msb,
+          .tokens_per_node = options_.tokens_per_node,
+          .nodes = {std::move(local_node)},
+          .replica_groupings = options_.replica_groupings,
+          .token_grouping = is_grouped ? TokenGrouping::grouped : TokenGrouping::ungrouped}),
+      .schema = schema,
       .voters = {incarnation}};
   state.start_history();
   return state;

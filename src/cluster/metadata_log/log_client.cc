@@ -101,8 +101,8 @@ void LogClient::start() {
                              request.change_index);
       });
   transport_.register_call_handler<FeatureLevelRequest>(
-      [](rpc::Endpoint, FeatureLevelRequest) -> Task<Result<uint16_t>> {
-        co_return kLatestFeatureLevel;
+      [this](rpc::Endpoint, FeatureLevelRequest) -> Task<Result<uint16_t>> {
+        co_return options_.max_feature_level;
       });
   spawn(SchedulingClass::system, run_registration_loop());
   spawn(SchedulingClass::system, run_feature_level_loop());

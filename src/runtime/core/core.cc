@@ -173,8 +173,8 @@ void Core::account_foreground_time() {
     // Batching lowers the load, so the factor follows slowly in order not to oscillate.
     const double target_factor =
         (foreground_load_ - kMinBatchingLoad) / (kFullBatchingLoad - kMinBatchingLoad);
-    batching_factor_ =
-        std::clamp((3 * batching_factor_ + target_factor) / 4, 0.0, kMaxBatchingFactor);
+    batching_factor_ = std::clamp((3 * batching_factor_ + target_factor) / 4, min_batching_factor_,
+                                  kMaxBatchingFactor);
     load_window_start_ = cached_time_;
     load_window_busy_time_ = {};
   }

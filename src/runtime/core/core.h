@@ -79,6 +79,8 @@ class Core {
   Duration scale_batching_interval(Duration interval) const {
     return std::chrono::duration_cast<Duration>(interval * batching_factor_);
   }
+  // Lets a simulation batch as a loaded core does, without the load.
+  void set_min_batching_factor(double factor) { min_batching_factor_ = batching_factor_ = factor; }
   const ClassStatistics& get_statistics(SchedulingClass scheduling_class) const {
     return statistics_[std::to_underlying(scheduling_class)];
   }
@@ -138,6 +140,7 @@ class Core {
   Duration load_window_busy_time_{};
   double foreground_load_ = 0;
   double batching_factor_ = 0;
+  double min_batching_factor_ = 0;
   std::array<ClassStatistics, kSchedulingClassCount> statistics_;
   LongestTask longest_task_;
   Histogram* slice_histogram_ = nullptr;

@@ -2,12 +2,15 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
+#include "server/data_directory.h"
 #include "simulation/framework/fault_injector.h"
 
 namespace widecore::simulation {
 namespace {
 
 constexpr Duration kAnnouncementTimeout = 10s;
+// For an election and an admission.
+constexpr Duration kStrangerDuration = 4s;
 
 }  // namespace
 
@@ -46,6 +49,35 @@ Result<> AddressInjector::reuse_address() {
         [&] { return is_address_vacant(address_owner.get_address()); }, kAnnouncementTimeout);
   }
   cluster_.add_node_at(address_owner, needs_host_id);
+  return {};
+}
+
+Result<> AddressInjector::start_stranger() {
+  RETURN_IF_ERROR(faults_.end_all_faults());
+  const std::vector<size_t> nodes = list_movable_nodes();
+  const size_t node = nodes[random_.draw_below(nodes.size())];
+  SimulatedMachine& machine = cluster_.get_machine(node);
+  // At an address that no member has, it would join as a new one.
+  if (settings_.has_topology_changes() || !cluster_.is_serving(node) ||
+      !cluster_.is_up_everywhere(node)) {
+    return {};
+  }
+  log_info("an empty node starts at the address of node{}", node);
+  machine.cut_power();
+  SimulatedMachine& stranger = cluster_.add_spare_machine(node);
+  simulation_.swap_addresses(machine, stranger);
+  cluster_.start_stranger(node, stranger);
+  simulation_.run_for(kStrangerDuration);
+  const std::string metadata_path =
+      server::get_metadata_directory(std::string(SimulatedCluster::kDataDirectory)) + "/metadata";
+  if (stranger.get_disk().read_file(metadata_path)) {
+    return make_error(ErrorCode::internal,
+                      "an empty node on another machine was admitted at the address of node{}",
+                      node);
+  }
+  stranger.cut_power();
+  simulation_.swap_addresses(machine, stranger);
+  cluster_.start_node(node);
   return {};
 }
 

@@ -18,6 +18,9 @@ class AddressInjector {
   void change_addresses();
   // Moves a node, and adds an empty one at its old address. Errors: those of FaultInjector.
   Result<> reuse_address();
+  // While a member is stopped, runs an empty node without a host id at its address.
+  // Errors: internal: that node has become a member.
+  Result<> start_stranger();
 
  private:
   std::vector<size_t> list_movable_nodes() const;

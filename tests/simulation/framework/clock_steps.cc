@@ -91,7 +91,7 @@ Result<> step_clocks(FaultInjector& faults, SimulatedCluster& cluster, const Set
     RETURN_IF_ERROR(check_purge_times(cluster, settings));
   }
   set_clock_errors(cluster, 0s);
-  faults.get_history().end_clock_error(get_time() + kComparisonDuration);
+  faults.get_history().end_clock_error(get_time());
   return send_requests(draw_duration(random, 10ms, kComparisonDuration));
 }
 

@@ -49,6 +49,7 @@ Result<> FaultInjector::advance_round() {
   }
   if (settings_.has_topology_changes()) topology_operator_.continue_operations();
   RETURN_IF_ERROR(restart_exited_nodes());
+  RETURN_IF_ERROR(rolling_upgrade_.check_feature_levels());
   disk_losses_.refresh_old_disks();
   if (settings_.fault_kinds.empty() || !random_.draw_bool(kFaultProbability)) return {};
   const FaultKind kind = settings_.fault_kinds[random_.draw_below(settings_.fault_kinds.size())];
@@ -62,6 +63,8 @@ Result<> FaultInjector::advance_round() {
   }
   if (kind == FaultKind::legacy_key_move) return legacy_key_move_.run_move();
   if (kind == FaultKind::alias_refresh) return alias_refresh_.run_steps();
+  if (kind == FaultKind::address_change && random_.draw_bool(0.1))
+    return addresses_.start_stranger();
   if (kind == FaultKind::address_reuse) return addresses_.reuse_address();
   if (kind == FaultKind::cancelled_replacement)
     return cancel_replacement(*this, cluster_, settings_);
@@ -191,6 +194,8 @@ void FaultInjector::inject_fault(FaultKind kind, size_t node) {
     case FaultKind::schema_change:
       return cluster_.get_client_machine().spawn_task(
           [this]() -> Task<> { co_await workload_.change_schema(); });
+    case FaultKind::rolling_upgrade:
+      return rolling_upgrade_.upgrade_nodes();
     case FaultKind::address_change:
       return addresses_.change_addresses();
     case FaultKind::topology_change:

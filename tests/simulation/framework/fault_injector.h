@@ -9,6 +9,7 @@
 #include "simulation/framework/cold_key_workload.h"
 #include "simulation/framework/disk_loss_injector.h"
 #include "simulation/framework/legacy_key_move.h"
+#include "simulation/framework/rolling_upgrade.h"
 #include "simulation/framework/simulated_cluster.h"
 #include "simulation/framework/table_changer.h"
 #include "simulation/framework/topology_operator.h"
@@ -57,6 +58,7 @@ class FaultInjector {
   const LegacyKeyMove& get_legacy_key_move() const { return legacy_key_move_; }
   AliasRefresh& get_alias_refresh() { return alias_refresh_; }
   const AliasRefresh& get_alias_refresh() const { return alias_refresh_; }
+  RollingUpgrade& get_rolling_upgrade() { return rolling_upgrade_; }
   Workload& get_workload() { return workload_; }
   History& get_history() { return workload_.get_history(); }
   ColdKeyWorkload& get_cold_keys() { return cold_keys_; }
@@ -94,6 +96,7 @@ class FaultInjector {
   TableChanger table_changer_;
   LegacyKeyMove legacy_key_move_{*this, cluster_, settings_};
   AliasRefresh alias_refresh_{*this, cluster_, settings_};
+  RollingUpgrade rolling_upgrade_{cluster_};
   AddressInjector addresses_{*this, cluster_, settings_};
 };
 

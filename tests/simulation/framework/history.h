@@ -106,6 +106,7 @@ class History {
     clock_error_periods_.emplace_back(time, MonotonicTime::max());
   }
   void end_clock_error(MonotonicTime time) { clock_error_periods_.back().second = time; }
+  bool has_clock_error(MonotonicTime start, MonotonicTime end) const;
 
   size_t get_write_count() const { return writes_.size(); }
 
@@ -133,7 +134,6 @@ class History {
   };
 
   int64_t get_timestamp(WriteId id) const { return writes_[id].write.timestamp; }
-  bool has_clock_error(MonotonicTime start, MonotonicTime end) const;
   bool can_explain(const Version& version, const Observation& observation, MonotonicTime start,
                    MonotonicTime end) const;
   // The oldest write, not older than `bound`, that explains `observation`.

@@ -157,6 +157,12 @@ class Scenario {
       if (settings_.has_topology_changes()) RETURN_IF_ERROR(faults_.finish_topology_changes());
       return check_nodes_serve();
     }));
+    if (settings_.has_fault(FaultKind::rolling_upgrade)) {
+      RETURN_IF_ERROR(retry_until_success("complete upgrade", [this]() -> Result<> {
+        RETURN_IF_ERROR(faults_.restart_exited_nodes());
+        return faults_.get_rolling_upgrade().finish_upgrade();
+      }));
+    }
     if (simulation_.run_until(
             [this] { return workload_.get_pending_count() + inserts_.get_pending_count() == 0; },
             kRecoveryTimeout)) {

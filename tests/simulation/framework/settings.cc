@@ -14,12 +14,20 @@ double get_fault_probability(FaultKind kind) {
   using enum FaultKind;
   if (kind == write_overload || kind == batch_outage || kind == disk_clone) return 0.1;
   if (kind == large_partition_copy || kind == legacy_key_move || kind == alias_refresh) return 0.1;
+  if (kind == rolling_upgrade) return 0.1;
   // It is injected only in seeds with topology changes and without disk losses.
   if (kind == cancelled_replacement) return 0.8;
   if (kind == address_change || kind == address_reuse) return 0.25;
   const bool is_slow = is_disk_loss(kind) || kind == replica_divergence || kind == table_change ||
                        kind == disk_exhaustion || kind == clock_step;
   return is_slow ? 0.2 : 0.4;
+}
+
+// Whether the promises that `kind` tests hold only at the latest feature level.
+bool needs_latest_feature_level(FaultKind kind) {
+  using enum FaultKind;
+  return kind == disk_rollback || kind == disk_clone || kind == large_partition_copy ||
+         kind == legacy_key_move || kind == alias_refresh;
 }
 
 }  // namespace
@@ -59,6 +67,7 @@ std::string_view get_fault_name(FaultKind kind) {
       "topology_change",
       "suspension",
       "cancelled_replacement",
+      "rolling_upgrade",
       "address_change",
       "address_reuse",
       "disk_wipe",
@@ -147,6 +156,12 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
       settings.fault_kinds.push_back(kind);
     }
   }
+  const bool has_upgrade = settings.has_fault(FaultKind::rolling_upgrade);
+  if (has_upgrade) {
+    std::erase_if(settings.fault_kinds, needs_latest_feature_level);
+    // Below the latest level, a page above 256 KiB can show a part of a batch.
+    settings.max_value_bytes = std::min<size_t>(settings.max_value_bytes, 3000);
+  }
   if (!settings.has_fault(FaultKind::clock_skew)) settings.max_clock_skew = {};
   settings.uses_tracked_reads = random.draw_bool(0.85);
   settings.coalesces_reads = settings.has_fault(FaultKind::hot_partition);
@@ -157,8 +172,8 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   if (settings.has_fast_purging) {
     settings.has_constant_repair = random.draw_bool(0.4);
     settings.gc_grace_seconds = draw_element(random, {0, 0, 3600});
-    settings.has_late_writes =
-        settings.gc_grace_seconds == 0 && settings.has_fault(FaultKind::client_partition);
+    settings.has_late_writes = settings.gc_grace_seconds == 0 &&
+                               settings.has_fault(FaultKind::client_partition) && !has_upgrade;
     // An expired cell hides an older write only until its purge, which the history does not show.
     if (settings.has_late_writes) settings.ttl_fraction = 0;
   }
@@ -170,6 +185,7 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
       ring_random, {"", "{'class': 'LZ4Compressor'}", "{'class': 'ZstdCompressor'}",
                     "{'enabled': false}", "{'enabled': false}"});
   settings.drops_backlogs = ring_random.draw_bool(0.15);
+  settings.is_batching = random.draw_bool(0.3);
   // With these values, most reads of a whole partition take several rounds.
   if (settings.has_fault(FaultKind::large_partition_copy) ||
       (settings.has_large_partitions() && Random(ring_random).draw_bool(0.5))) {
@@ -186,13 +202,14 @@ std::string format_settings(const Settings& settings) {
     faults += fmt::format(" {}", get_fault_name(kind));
   return fmt::format(
       "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} "
-      "constant_repair={} gc_grace_seconds={} batches={} task_cost_us={} "
+      "constant_repair={} gc_grace_seconds={} batches={} task_cost_us={} batching={} "
       "disk_operations_per_second={} groupings={} compression={} drops_backlogs={} faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
       settings.has_constant_repair, settings.gc_grace_seconds, settings.has_logged_batches,
-      to_microseconds(settings.task_cost), settings.disk_operations_per_second,
-      settings.replica_groupings, settings.compression, settings.drops_backlogs, faults);
+      to_microseconds(settings.task_cost), settings.is_batching,
+      settings.disk_operations_per_second, settings.replica_groupings, settings.compression,
+      settings.drops_backlogs, faults);
 }
 
 }  // namespace widecore::simulation

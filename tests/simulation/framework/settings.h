@@ -43,7 +43,8 @@ enum class FaultKind : uint8_t {
   topology_change,
   suspension,  // See suspend_node().
   cancelled_replacement,
-  address_change,  // See AddressInjector.
+  rolling_upgrade,  // See RollingUpgrade.
+  address_change,   // See AddressInjector.
   address_reuse,
   // The remaining kinds lose data.
   disk_wipe,
@@ -80,6 +81,8 @@ struct Settings {
   // Of each node: see MachineOptions and SimulatedDevice. 0 is free.
   Duration task_cost{};
   int disk_operations_per_second = 0;
+  // The cores delay writes, sends and receives as they do under full load.
+  bool is_batching = false;
   Duration request_timeout{};
   Duration max_clock_skew{};
   // Purge rounds run constantly, with a margin of seconds.

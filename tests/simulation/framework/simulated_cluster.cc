@@ -9,6 +9,7 @@
 #include "base/logging.h"
 #include "cluster/membership/start_progress.h"
 #include "convergence/recovery/recovery_service.h"
+#include "runtime/core/core.h"
 #include "storage/store.h"
 
 namespace widecore::simulation {
@@ -27,6 +28,9 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, const Settings& setti
           simulation.add_machine({.name = "client", .address = make_ipv4_address(10, 0, 1, 1)})) {
   simulation.set_network_options(settings.network);
   for (const uint32_t core_count : settings.core_counts) add_machine(core_count);
+  if (settings.has_fault(FaultKind::rolling_upgrade)) {
+    for (Member& member : members_) member.max_feature_level = kLatestFeatureLevel - 1;
+  }
   client_machine_.start_process();
 }
 
@@ -50,7 +54,8 @@ void SimulatedCluster::add_machine(uint32_t core_count) {
   const size_t index = members_.size();
   members_.push_back({&simulation_.add_machine(make_machine_options(
       fmt::format("node{}", index), make_ipv4_address(10, 0, 2, index), core_count))});
-  if (settings_.has_address_faults())
+  // Below the latest feature level, no fingerprint identifies a member that has lost its disk.
+  if (settings_.has_address_faults() || settings_.has_fault(FaultKind::rolling_upgrade))
     members_[index].host_id = generate_uuid(simulation_.get_random());
 }
 
@@ -93,7 +98,17 @@ void SimulatedCluster::replace_machine(size_t index, SimulatedMachine& machine) 
 }
 
 void SimulatedCluster::start_copy(size_t index, SimulatedMachine& machine) {
+  start_untracked_process(index, machine, members_[index].host_id);
+}
+
+void SimulatedCluster::start_stranger(size_t index, SimulatedMachine& machine) {
+  start_untracked_process(index, machine, std::nullopt);
+}
+
+void SimulatedCluster::start_untracked_process(size_t index, SimulatedMachine& machine,
+                                               std::optional<Uuid> host_id) {
   server::Configuration configuration = make_configuration(index);
+  configuration.host_id = host_id;
   configuration.listen_address = machine.get_address();
   machine.start_process([configuration]() -> Task<> {
     server::Node node(configuration);
@@ -170,8 +185,11 @@ void SimulatedCluster::start_node(size_t index) {
     founding_delay = Duration::zero();
   }
   member.machine->start_process(
-      [&member, founding_delay, configuration = make_configuration(index)]() -> Task<> {
-        server::Node node(configuration, founding_delay);
+      [this, &member, founding_delay, configuration = make_configuration(index)]() -> Task<> {
+        if (settings_.is_batching) {
+          co_await run_on_all_cores([] { get_current_core().set_min_batching_factor(1); });
+        }
+        server::Node node(configuration, founding_delay, member.max_feature_level);
         member.node = &node;
         member.first_core = &node.get_services();
         co_await node.run_until_terminated();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/cluster_metadata.h"
+#include "model/features.h"
 #include "runtime/metrics.h"
 #include "server/node.h"
 #include "simulation/framework/settings.h"
@@ -41,6 +42,13 @@ class SimulatedCluster {
   void replace_machine(size_t index, SimulatedMachine& machine);
   // Starts a process with the settings of the node, of which the cluster keeps no track.
   void start_copy(size_t index, SimulatedMachine& machine);
+  // Starts such a process without a host id, which shares only the settings with the node.
+  void start_stranger(size_t index, SimulatedMachine& machine);
+  uint16_t get_max_feature_level(size_t index) const { return members_[index].max_feature_level; }
+  // Requires that the node is stopped.
+  void set_max_feature_level(size_t index, uint16_t level) {
+    members_[index].max_feature_level = level;
+  }
   // Stops the node for good.
   void retire_node(size_t index);
   bool is_active(size_t index) const { return !members_[index].is_retired; }
@@ -105,6 +113,7 @@ class SimulatedCluster {
     bool is_terminating = false;
     std::optional<Uuid> host_id{};
     Duration start_time{};
+    uint16_t max_feature_level = kLatestFeatureLevel;
   };
 
   void add_machine(uint32_t core_count);
@@ -117,6 +126,8 @@ class SimulatedCluster {
   const cluster::NodeInfo* find_participant(const cluster::ClusterMetadata& metadata,
                                             size_t index) const;
   server::Configuration make_configuration(size_t index) const;
+  void start_untracked_process(size_t index, SimulatedMachine& machine,
+                               std::optional<Uuid> host_id);
 
   Simulation& simulation_;
   const Settings& settings_;

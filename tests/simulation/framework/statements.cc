@@ -244,9 +244,10 @@ std::vector<std::string> list_schema_statements(const Settings& settings) {
           "CREATE TABLE IF NOT EXISTS {}.{} (partition_key int, group_key int, "
           "item_key int, static_value blob STATIC, value0 blob, value1 blob, "
           "PRIMARY KEY (partition_key, group_key, item_key)) WITH CLUSTERING ORDER BY "
-          "(group_key ASC, item_key {}) AND max_write_age_seconds = 0 AND gc_grace_seconds = {}{}",
+          "(group_key ASC, item_key {}) AND gc_grace_seconds = {}{}{}",
           kKeyspace, kTable, settings.has_descending_items ? "DESC" : "ASC",
-          settings.gc_grace_seconds, settings.format_compression_clause("AND"))};
+          settings.gc_grace_seconds, settings.format_compression_clause("AND"),
+          settings.has_fault(FaultKind::rolling_upgrade) ? "" : " AND max_write_age_seconds = 0")};
 }
 
 WriteStatement draw_write_statement(Random& random, const Settings& settings, int partition,

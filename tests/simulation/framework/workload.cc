@@ -122,7 +122,11 @@ Task<bool> Workload::run_write(Client& client, int partition, ConsistencyLevel c
   const Result<client::ResultSet> result = co_await execute_statement(client, statement, options);
   log_debug("write {} ends: {}", id, result ? "acknowledged" : result.error().message);
   if (!result) {
-    record_failure(statement, result.error());
+    if (is_timestamp_refusal_allowed(result.error(), start_time)) {
+      ++statistics_.failed_request_count;
+    } else {
+      record_failure(statement, result.error());
+    }
     if (is_rejection(result.error().code)) record_verdict(statement, history_.reject_write(id));
     co_return false;
   }
@@ -238,14 +242,17 @@ void Workload::check_replica(size_t node, int partition, MonotonicTime start_tim
 
 void Workload::record_failure(const Statement& statement, const Error& error) {
   ++statistics_.failed_request_count;
-  // With a grace period, no deletion becomes purgeable within a seed, so no floor may rise.
-  if (settings_.has_fast_purging && settings_.gc_grace_seconds == 0 &&
-      error.message.contains("timestamp floor"))
-    return;
-  // A server's clock may be behind by more than the limit on future timestamps.
-  if (settings_.has_fault(FaultKind::clock_step) && error.message.contains("seconds in the future"))
-    return;
   record_verdict(statement, check_error_code(error));
+}
+
+bool Workload::is_timestamp_refusal_allowed(const Error& error, MonotonicTime start_time) const {
+  if (error.code != ErrorCode::invalid_argument) return false;
+  // With a grace period, no deletion becomes purgeable within a seed, so no floor may rise.
+  if (error.message.contains("timestamp floor")) {
+    return settings_.has_fast_purging && settings_.gc_grace_seconds == 0;
+  }
+  return error.message.contains("seconds in the future") &&
+         history_.has_clock_error(start_time, get_monotonic_time());
 }
 
 void Workload::record_verdict(const Statement& statement, const Result<>& verdict) {

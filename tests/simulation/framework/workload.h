@@ -70,6 +70,7 @@ class Workload {
                                                     const client::RequestOptions& options);
   Result<> append_page(const client::ResultSet& page, RowsByPartition& partitions) const;
   Result<> check_rows(const ReadStatement& statement, Read read, const RowsByPartition& partitions);
+  bool is_timestamp_refusal_allowed(const Error& error, MonotonicTime start_time) const;
   void record_failure(const Statement& statement, const Error& error);
   void record_verdict(const Statement& statement, const Result<>& verdict);
   client::RequestOptions make_request_options(ConsistencyLevel consistency) const;
