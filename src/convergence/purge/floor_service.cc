@@ -1,6 +1,7 @@
 #include "convergence/purge/floor_service.h"
 
 #include "base/logging.h"
+#include "cluster/clock/clock_gate.h"
 #include "cluster/fan_out.h"
 #include "convergence/purge/purge_service.h"
 #include "model/alias.h"
@@ -275,13 +276,20 @@ Task<Result<NeededFloors>> FloorService::estimate_local_floors(EstimatedFloorsRe
   NeededFloors floors;
   if (!estimation) co_return floors;
   const WallSeconds max_time = clock_.get_median_seconds() - margin_ / 1s;
+  const cluster::ClockEstimate clock = cores_[0].cluster->get_clock_gate().get_estimate();
   for (const auto& [keyspace_name, keyspace] : schema->keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
       if (table->table_id >= estimation->table_id_limit || !uses_timestamp_floor(*schema, *table)) {
         continue;
       }
-      floors[table->table_id] = estimate_floor(
+      const Timestamp floor = floors[table->table_id] = estimate_floor(
           find_purged_horizon(cores_[0].gate->get_state(), *table, *estimation), max_time);
+      // After a step of all clocks, such a floor would refuse all writes once they are corrected.
+      if (clock.purge_offset && !clock.has_purge_time_reached(floor / 1'000'000)) {
+        co_return make_error(ErrorCode::not_ready,
+                             "the clocks are over purge_margin_s ahead of the purge time; correct "
+                             "them, or if they are right, run confirm-clock");
+      }
       co_await yield_if_needed();
     }
   }

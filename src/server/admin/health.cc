@@ -138,7 +138,8 @@ Task<NodeHealth> assess_local_health(Node& node) {
   }
   if (cluster.get_metadata()->get_schema().timestamp_floors->get_pending_estimation()) {
     health.problems.emplace_back(
-        "refuses old timestamps until all nodes are up, and the upgrade has estimated the floors");
+        "refuses old timestamps until the upgrade has estimated the floors, which needs all nodes, "
+        "and confirm-clock if the purge time lags");
   }
   if (const std::optional<NodeId> witness = node.get_dropped_tables().find_awaited_witness()) {
     health.problems.push_back(fmt::format(

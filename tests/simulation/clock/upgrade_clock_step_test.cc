@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "cluster/cluster_service.h"
 #include "simulation/framework/direct_request.h"
 #include "simulation/framework/rolling_upgrade.h"
 #include "simulation/framework/workload.h"
@@ -35,8 +34,7 @@ class UpgradeClockStepTest : public testing::Test {
   SimulatedMachine& client = cluster.get_client_machine();
 };
 
-// The estimate is limited by the median clock, although that has stepped.
-TEST_F(UpgradeClockStepTest, KnownIssueEstimatedFloorFollowsAForwardStep) {
+TEST_F(UpgradeClockStepTest, EstimatedFloorDoesNotFollowAForwardStep) {
   cluster.start_all_nodes();
   simulation.run_for(5s);
   ASSERT_OK(
@@ -52,8 +50,11 @@ TEST_F(UpgradeClockStepTest, KnownIssueEstimatedFloorFollowsAForwardStep) {
   simulation.run_for(10s);
   set_clock_errors(0s);
   simulation.run_for(1min);
-  const Result<> written = execute_query("INSERT INTO ks.t (id) VALUES (2)");
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(written), "estimated timestamp floor");
+  EXPECT_OK(execute_query("INSERT INTO ks.t (id) VALUES (2)"));
+  EXPECT_FALSE(cluster.get_first_core(0)
+                   .cluster->get_metadata()
+                   ->get_schema()
+                   .timestamp_floors->get_pending_estimation());
 }
 
 }  // namespace
