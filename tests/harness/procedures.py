@@ -11,8 +11,10 @@ set -e
 sudo() { "$@"; }
 apt() { :; }
 systemctl() {
-  if [[ $1 == restart ]]; then
-    kill -TERM "$(<"$CLUSTER/node$NUMBER/pid")"
+  if [[ $1 == restart || $1 == kill ]]; then
+    local signal=TERM
+    [[ $1 == restart ]] || signal=${2#--signal=}
+    kill -s "$signal" "$(<"$CLUSTER/node$NUMBER/pid")"
     while grep -qs widecore "/proc/$(<"$CLUSTER/node$NUMBER/pid")/cmdline"; do sleep 0.05; done
   fi
   widecore cluster start-node --directory "$CLUSTER" --node "$NUMBER" >&2

@@ -28,17 +28,18 @@ def assert_has_records(cluster: LocalCluster, node: Node, keys: list[int]) -> No
     assert find_wrong_keys(session, keys) == []
 
 
-def test_upgrade_fails_no_write(cluster: LocalCluster, session: Session) -> None:
+@pytest.mark.parametrize("heading", ["Restart or upgrade", "Restart by hand"])
+def test_upgrade_fails_no_write(cluster: LocalCluster, session: Session, heading: str) -> None:
     first, *others = cluster.nodes
     with WriteLoad(session) as load:
         for node in others:
             load.wait_for_writes(200)
             old_pid = node.get_pid()
-            run_procedure("Restart or upgrade", node)
+            run_procedure(heading, node)
             assert node.get_pid() != old_pid
         load.wait_for_writes(200)
     assert load.errors == []
-    run_procedure("Restart or upgrade", first)
+    run_procedure(heading, first)
     assert_has_records(cluster, others[0], load.acknowledged_keys)
 
     first.kill_process()
