@@ -95,10 +95,10 @@ TEST(DensePartitionTest, GivesSameResultsForAllKeyShapes) {
     ByteBuffer dense;
     if (!DensePartition::encode_partition(partition, dense)) continue;
     ++dense_count;
-    for (uint8_t component_count = 0; component_count <= column_sizes.size(); ++component_count) {
+    for (size_t component_count = 0; component_count <= column_sizes.size(); ++component_count) {
       const ReadCommand command{
           .slice = {.row_limit = static_cast<uint32_t>(random.draw_between(1, 200)),
-                    .group_component_count = component_count},
+                    .group_component_count = static_cast<uint8_t>(component_count)},
           .now = 1000};
       ByteBuffer rows;
       DensePartition(dense).decode_rows(command, rows);
