@@ -33,7 +33,7 @@ class ConcurrentReadLimiter {
   Reservation reserve_reads(TableId table_id, size_t max_read_count) {
     if (is_heap_exhausted()) return {};
     const size_t estimate = result_sizes_[table_id.get_value() % result_sizes_.size()];
-    const size_t read_bytes = estimate == 0 ? kUnknownResultBytes : estimate;
+    const size_t read_bytes = estimate == 0 ? kUnknownResultBytes : add_margin(estimate);
     // The other half remains for later requests.
     const size_t max_bytes = std::min(kMaxRequestBytes, memory_.get_available_units() / 2);
     const size_t added_count = std::min(max_read_count - 1, max_bytes / read_bytes);
@@ -52,12 +52,21 @@ class ConcurrentReadLimiter {
   // The estimate is a maximum that decays slowly, since a table may mix small and large rows.
   void record_result(TableId table_id, size_t result_bytes) {
     size_t& estimate = result_sizes_[table_id.get_value() % result_sizes_.size()];
-    estimate = std::max({result_bytes, kMinResultBytes, estimate - estimate / kMaxReadCount});
+    estimate = std::max(
+        {result_bytes, size_t{1}, estimate - (estimate + kMaxReadCount - 1) / kMaxReadCount});
   }
 
  private:
-  static constexpr size_t kMinResultBytes = 16_KiB;
   static constexpr size_t kUnknownResultBytes = 256_KiB;
+
+  // Small results vary by large factors, and one that exceeds its reservation is read again.
+  static size_t add_margin(size_t estimate) {
+    constexpr size_t kReadStateBytes = 2_KiB;
+    constexpr size_t kMarginFactor = 8;
+    constexpr size_t kMaxSmallResultBytes = 16_KiB;
+    return std::max(estimate,
+                    std::min(kReadStateBytes + kMarginFactor * estimate, kMaxSmallResultBytes));
+  }
 
   Semaphore memory_;
   std::array<size_t, 1024> result_sizes_{};  // Tables may share an entry. 0: no result yet.

@@ -201,5 +201,17 @@ TEST(ConcurrentReadLimiterTest, BoundsAllRequestsAndLeavesEachOneRead) {
   EXPECT_EQ(reservations.back().read_count, 1);
 }
 
+// As after a stall of 30 ms, at 1,000 such queries per second.
+TEST(ConcurrentReadLimiterTest, ManyQueriesOfSmallRowsNeedOneWaveEach) {
+  constexpr TableId kTableId{1};
+  ConcurrentReadLimiter limiter(16_MiB);
+  limiter.record_result(kTableId, 160);
+  std::vector<ConcurrentReadLimiter::Reservation> reservations(30);
+  for (ConcurrentReadLimiter::Reservation& reservation : reservations) {
+    reservation = limiter.reserve_reads(kTableId, 100);
+    EXPECT_EQ(reservation.read_count, 100);
+  }
+}
+
 }  // namespace
 }  // namespace widecore::cql
