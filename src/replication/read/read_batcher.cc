@@ -202,6 +202,8 @@ Task<> ReadBatcher::run_check_batch(CheckedRead first_read, ReadPlan plan) {
     co_await batch.is_due.wait_until(check_time);
   }
   co_await wait_for_phase_end();
+  // The reads of this iteration would otherwise open a batch that is due at once, and needs a send.
+  if (open_cache_batch_ != nullptr) co_await wait_for_phase_end();
   std::erase(open_check_batches_, &batch);
 
   RemoteRequest request([&](ByteBuffer& output, const PlannedReplica& /*receiver*/) {

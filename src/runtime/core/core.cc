@@ -17,6 +17,8 @@ constexpr Duration kMaxAdmissionDelay = 500us;
 constexpr Duration kForcedAdmissionSlice = 20us;
 // Bounds an iteration also when the clock stands still, as it does in a simulation.
 constexpr size_t kMaxTasksPerPhase = 1024;
+// The second pass runs the tasks that batch the output of those in the first.
+constexpr int kPhaseEndPassCount = 2;
 constexpr Duration kMinChargedTime = 1us;
 constexpr Duration kLoadWindow = 10ms;
 // Batching starts at the first foreground load, and has its full intervals from the second.
@@ -137,12 +139,14 @@ size_t Core::run_foreground() {
       break;
     }
   }
-  for (size_t count = phase_end_tasks_.size(); count > 0 && !is_stopped_; --count, ++task_count) {
-    const ReadyTask task = phase_end_tasks_.front();
-    phase_end_tasks_.pop_front();
-    is_slice_expired_ = false;
-    slice_deadline_ = cached_time_ + kTimeSlice;
-    run_task(task);
+  for (int pass = 0; pass < kPhaseEndPassCount; ++pass) {
+    for (size_t count = phase_end_tasks_.size(); count > 0 && !is_stopped_; --count, ++task_count) {
+      const ReadyTask task = phase_end_tasks_.front();
+      phase_end_tasks_.pop_front();
+      is_slice_expired_ = false;
+      slice_deadline_ = cached_time_ + kTimeSlice;
+      run_task(task);
+    }
   }
   has_run_foreground_ = task_count > 0;
   return task_count;
