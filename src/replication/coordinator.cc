@@ -74,7 +74,9 @@ struct Coordinator::Components {
   ReplicaDirectory directory{rpc, cluster};
   MissQueue miss_queue;
   LocalScore local_score{rpc, directory, miss_queue};
-  ReplicaSelector selector{options, local_score};
+  LocalCopyPolicy local_copies{options.storage_memory_bytes,
+                               [this] { return store.get_statistics().cache_bytes; }};
+  ReplicaSelector selector{options, local_score, local_copies};
   RequestGate gate{cluster, directory};
   DeliveryTracker deliveries{rpc, store};
   LocalReplica local_replica{rpc,        store,      directory,   gate,

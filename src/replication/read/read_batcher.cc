@@ -111,7 +111,7 @@ void ReadBatcher::start_read(BatchedRead& read, Operation operation) {
   }
   if (is_local_answer_sufficient(plan)) {
     if (complete_from_cache(read, metrics_.digest_reads)) return;
-    return run_single_read(read, plan, FirstSource::preferred_replica);
+    return run_single_read(read, plan, CacheState::missed);
   }
   start_planned_read(read, plan, nullptr);
 }
@@ -127,9 +127,14 @@ ReadBatcher::CheckBatch* ReadBatcher::find_batch_with_plan(const BatchedRead& re
 }
 
 void ReadBatcher::start_planned_read(BatchedRead& read, const ReadPlan& plan, CheckBatch* batch) {
+  if (const size_t index = single_reader_.choose_remote_data_replica(
+          *read.replica_map, plan, read.command.key, CacheState::unread)) {
+    run_remote_read(read, plan, index);
+    return;
+  }
   CheckedRead checked{&read, rule_.open_view(read.command.key)};
   if (!plan.is_tracked || !should_check_in_batch(plan, checked.view)) [[unlikely]] {
-    return run_single_read(read, plan, FirstSource::cache);
+    return run_single_read(read, plan, CacheState::unread);
   }
   // A hit is read after the check, by when its rows have reached the CPU cache. If only a read can
   // tell, that happens now, so that a miss does not start its disk read a round trip late.
@@ -164,9 +169,9 @@ bool ReadBatcher::complete_from_cache(BatchedRead& read, Counter& protocol_count
   return true;
 }
 
-void ReadBatcher::run_single_read(BatchedRead& read, const ReadPlan& plan, FirstSource source) {
+void ReadBatcher::run_single_read(BatchedRead& read, const ReadPlan& plan, CacheState state) {
   read.continue_read(
-      single_reader_.execute_read({*read.replica_map, read.command, read.options, plan}, source));
+      single_reader_.execute_read({*read.replica_map, read.command, read.options, plan}, state));
 }
 
 // The check of a heavy key already serves many coalesced reads, all of which would wait.
@@ -248,11 +253,11 @@ void ReadBatcher::start_miss(const CheckedRead& checked, const ReadPlan& plan, C
   BatchedRead& read = *checked.read;
   if (is_data_replica(read, plan)) {
     run_miss(checked, plan, batch);
-  } else if (const size_t index = single_reader_.choose_remote_data_replica(*read.replica_map, plan,
-                                                                            read.command.key)) {
+  } else if (const size_t index = single_reader_.choose_remote_data_replica(
+                 *read.replica_map, plan, read.command.key, CacheState::missed)) {
     run_remote_read(read, plan, index);
   } else {
-    run_single_read(read, plan, FirstSource::local_disk);
+    run_single_read(read, plan, CacheState::local_only);
   }
 }
 
@@ -263,7 +268,7 @@ DetachedTask ReadBatcher::run_remote_read(BatchedRead& read, ReadPlan plan, size
   if (!result) [[unlikely]]
     co_return read.continue_read(make_failed_read(std::move(result.error())));
   if (!*result) [[unlikely]]
-    co_return run_single_read(read, plan, FirstSource::local_disk);
+    co_return run_single_read(read, plan, CacheState::local_only);
   metrics_.remote_tracked_reads.increment();
   read.handle_result(**result);
 }
@@ -345,7 +350,7 @@ void ReadBatcher::restart_read(BatchedRead& read, bool may_be_tracked) {
     return read.continue_read(make_failed_read(std::move(status.error())));
   }
   plan.is_tracked &= may_be_tracked;
-  run_single_read(read, plan, FirstSource::cache);
+  run_single_read(read, plan, CacheState::unread);
 }
 
 void ReadBatcher::complete_read(const CheckedRead& checked, const ReadPlan& plan,
@@ -353,13 +358,13 @@ void ReadBatcher::complete_read(const CheckedRead& checked, const ReadPlan& plan
   BatchedRead& read = *checked.read;
   if (!is_confirmed) [[unlikely]] {
     metrics_.unconfirmed_reads.increment();
-    run_single_read(read, plan, FirstSource::cache);
+    run_single_read(read, plan, CacheState::unread);
   } else if (checked.has_early_result) {
     metrics_.local_tracked_reads.increment();
     ReadResult result = std::move(read.early_result_);
     read.handle_result(result);
   } else if (!complete_from_cache(read, metrics_.local_tracked_reads)) [[unlikely]] {
-    run_single_read(read, plan, FirstSource::preferred_replica);
+    run_single_read(read, plan, CacheState::missed);
   }
 }
 

@@ -32,7 +32,7 @@ class ReadBatcher {
   void add_read(BatchedRead& read, Operation operation);
 
  private:
-  using FirstSource = SingleReader::FirstSource;
+  using CacheState = SingleReader::CacheState;
   struct NewRead {
     BatchedRead* read = nullptr;
     Operation operation = Operation::read;
@@ -58,7 +58,7 @@ class ReadBatcher {
   bool should_check_in_batch(const ReplicaPlan& plan, TrackedReadRule::View view);
   // Returns false, and leaves `read` unfinished, after a cache miss.
   bool complete_from_cache(BatchedRead& read, Counter& protocol_count);
-  void run_single_read(BatchedRead& read, const ReadPlan& plan, FirstSource source);
+  void run_single_read(BatchedRead& read, const ReadPlan& plan, CacheState state);
   bool is_urgent(const BatchedRead& read) const;
   void add_check(CheckedRead checked, const ReadPlan& plan, CheckBatch* batch);
   Task<> run_check_batch(CheckedRead first_read, ReadPlan plan);

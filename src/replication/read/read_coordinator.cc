@@ -73,7 +73,7 @@ Task<Result<ReadResult>> ReadCoordinator::read_from_replicas(const ReplicaMap& r
     ReadPlan plan;
     CO_RETURN_IF_ERROR(planner_.plan_read(replica_map, command, options, operation, plan));
     co_return co_await single_reader_.execute_read({replica_map, command, options, std::move(plan)},
-                                                   SingleReader::FirstSource::cache);
+                                                   SingleReader::CacheState::unread);
   }
   BatchedReadAwaiter read(batcher_, operation);
   read.replica_map = &replica_map;

@@ -11,26 +11,30 @@ constexpr Duration kThirdReplicaTimeout = 2ms;
 }  // namespace
 
 size_t SingleReader::choose_remote_data_replica(const ReplicaMap& replica_map, const ReadPlan& plan,
-                                                const PartitionKey& key) {
+                                                const PartitionKey& key, CacheState state) {
   // A remote data replica needs one check for each other answer, and only this core's is at hand.
   if (!plan.is_tracked || plan.quorum.get_missing_count(0) != 2) return 0;
-  const size_t index = rounds_.get_selector().choose_data_replica(replica_map, plan, key);
+  ReplicaSelector& selector = rounds_.get_selector();
+  const size_t index = state == CacheState::unread
+                           ? selector.choose_replica_before_cache(replica_map, plan, key)
+                           : selector.choose_data_replica(replica_map, plan, key);
   return index != 0 && rule_.is_nothing_pending(key, plan.replicas[index].node) ? index : 0;
 }
 
-Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, FirstSource source) {
+Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, CacheState state) {
   const ReadCommand& command = read.command;
   const PartitionKey& key = command.key;
   const ReadPlan& plan = read.plan;
   const ReadRepairer::ReadStart start = repairer_.start_read(key);
   bool is_cached =
-      source == FirstSource::cache && local_replica_.try_read_cached(command, read.local_result);
+      state != CacheState::missed && local_replica_.try_read_cached(command, read.local_result);
   // Without its own copy, this core needs the storage of two other replicas instead of one.
   if (!is_cached && !local_replica_.can_serve_reads(key)) [[unlikely]]
     local_replica_.mark_behind();
 
-  if (!is_cached && source != FirstSource::local_disk) {
-    if (const size_t index = choose_remote_data_replica(read.replica_map, plan, key)) {
+  if (!is_cached && state != CacheState::local_only) {
+    if (const size_t index =
+            choose_remote_data_replica(read.replica_map, plan, key, CacheState::missed)) {
       DataReplicaRound round(rounds_, plan, index, command, read.options);
       co_await round.run_round();
       CO_ASSIGN_OR_RETURN(std::optional<ReadResult> result, round.decode_result());

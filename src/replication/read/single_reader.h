@@ -18,16 +18,20 @@ class SingleReader {
         repairer_(repairer),
         metrics_(metrics) {}
 
-  // Where a read looks for its rows first. It continues with the later sources.
-  enum class FirstSource : uint8_t { cache, preferred_replica, local_disk };
+  enum class CacheState : uint8_t {
+    unread,
+    missed,
+    local_only,  // The read has tried or ruled out a remote data replica.
+  };
 
   // The errors are those of Coordinator::read().
-  Task<Result<ReadResult>> execute_read(PartitionRead read, FirstSource source);
+  Task<Result<ReadResult>> execute_read(PartitionRead read, CacheState state);
 
-  // For a read that has missed the cache. Returns the index in `plan` of the remote replica that a
-  // DataReplicaRound should ask now, or 0 if there is none. Call it once for each read.
+  // Returns the index in `plan` of the remote replica that a DataReplicaRound should ask now, or 0
+  // if there is none. Call it at most once for each `state` of a read, which must not be
+  // `local_only`.
   size_t choose_remote_data_replica(const ReplicaMap& replica_map, const ReadPlan& plan,
-                                    const PartitionKey& key);
+                                    const PartitionKey& key, CacheState state);
 
  private:
   // The two digest answers of `round` differ. Returns the one that a third replica confirms, or

@@ -14,6 +14,9 @@ constexpr size_t kMinSlotCount = 64;
 // A key with this lead wins with its next read.
 constexpr uint16_t kMaxLead = 7;
 constexpr uint32_t kMaxAveragedResultCount = 1024;
+// A cache below this part of the memory evicts little, so any copy is worth using.
+constexpr size_t kLargeCacheDivisor = 4;
+constexpr uint32_t kCacheSampleReadCount = 1024;
 // Bounds the states that dropped tables leave behind.
 constexpr size_t kMaxTableCount = 4096;
 
@@ -33,22 +36,32 @@ size_t LocalCopyPolicy::compute_slot_count(double mean_result_bytes) const {
       std::max(memory_bytes_ / (kMemoryPerSlotInCopies * copy_bytes), kMinSlotCount));
 }
 
-bool LocalCopyPolicy::should_load_locally(const PartitionKey& key) {
+bool LocalCopyPolicy::should_bypass_cache(const PartitionKey& key) {
+  if (read_count_++ % kCacheSampleReadCount == 0) [[unlikely]] {
+    is_cache_large_ = get_cache_bytes_() > memory_bytes_ / kLargeCacheDivisor;
+  }
+  return is_cache_large_ && !record_vote(key);
+}
+
+bool LocalCopyPolicy::record_vote(const PartitionKey& key) {
   const auto table = tables_.find(key.table_id.get_value());
   if (table == tables_.end()) return false;
   const size_t slot_count = compute_slot_count(table->second.mean_result_bytes);
   if (slots_.size() < slot_count) slots_.resize(slot_count);
   const uint64_t hash = hash_key(key);
-  const auto fingerprint = static_cast<uint16_t>(hash >> 51U);
+  const auto fingerprint = static_cast<uint16_t>(hash >> 52U);
   Slot& slot = slots_[hash & (slot_count - 1)];
-  if (slot.lead == 0) slot.fingerprint = fingerprint;
+  if (slot.lead == 0) slot = {.fingerprint = fingerprint};
   if (slot.fingerprint != fingerprint) {
     --slot.lead;
     return false;
   }
-  const bool has_won = slot.lead == kMaxLead;
-  slot.lead = has_won ? 0 : slot.lead + 1;
-  return has_won;
+  if (slot.lead == kMaxLead) {
+    slot.has_won = 1;
+  } else {
+    ++slot.lead;
+  }
+  return slot.has_won != 0;
 }
 
 void LocalCopyPolicy::record_result_size(TableId table_id, size_t result_bytes) {

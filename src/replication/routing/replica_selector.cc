@@ -40,6 +40,13 @@ bool is_persistently_slow(const Replica& replica, MonotonicTime now) {
   return replica.slow_start_time <= now - kMaxResponsiveSilence;
 }
 
+// Whether `target` can read `token` for this core, unless it has stopped answering pings.
+bool can_be_remote_data_replica(const PlannedReplica& target, Token token, MonotonicTime now) {
+  return target.is_live && !target.is_behind && target.is_in_local_datacenter &&
+         target.group != Quorum::kNoGroup && !target.replica->is_local() &&
+         !target.replica->data_ramp.excludes_key(token, now);
+}
+
 // Takes a token from a bucket that gains one in each `interval`, and is full at `refill_time`.
 bool try_spend_token(MonotonicTime& refill_time, Duration interval, int max_burst,
                      MonotonicTime now) {
@@ -68,6 +75,21 @@ Duration ReplicaSelector::estimate_cost(const PlannedReplica& target, MonotonicT
   return cost;
 }
 
+size_t ReplicaSelector::choose_replica_before_cache(const ReplicaMap& replica_map,
+                                                    const ReplicaPlan& plan,
+                                                    const PartitionKey& key) {
+  const NodeId preferred = get_replica_order(replica_map, key.token).get_replica(0);
+  const auto target = std::ranges::find(plan.replicas, preferred, &PlannedReplica::node);
+  const MonotonicTime now = get_cached_time();
+  // A cache hit is better than any wait for a replica that has recently been slow.
+  if (target == plan.replicas.end() || !can_be_remote_data_replica(*target, key.token, now) ||
+      target->replica->slow_start_time != kNoDeadline || is_ping_overdue(*target->replica, now) ||
+      !local_copies_.should_bypass_cache(key)) {
+    return 0;
+  }
+  return target - plan.replicas.begin();
+}
+
 // It is the replica whose cache should hold the key, or one that relieves a slow local disk.
 size_t ReplicaSelector::choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
                                             const PartitionKey& key) {
@@ -77,9 +99,8 @@ size_t ReplicaSelector::choose_data_replica(const ReplicaMap& replica_map, const
   const bool is_local_disk_slow = local_score_.get_miss_ramp().excludes_key(token, now);
   if (preferred == plan.replicas[0].node && !is_local_disk_slow) return 0;
   const auto is_suitable = [&](const PlannedReplica& target) {
-    return (target.node == preferred || is_local_disk_slow) && target.is_live &&
-           !target.is_behind && target.is_in_local_datacenter && target.group != Quorum::kNoGroup &&
-           !target.replica->is_local() && !target.replica->data_ramp.excludes_key(token, now) &&
+    return (target.node == preferred || is_local_disk_slow) &&
+           can_be_remote_data_replica(target, token, now) &&
            !(target.replica->peer->is_connected() && is_ping_overdue(*target.replica, now) &&
              try_spend_moved_read(*target.replica, now));
   };

@@ -30,13 +30,18 @@ struct RoundProgress {
 // received. Its decisions affect only latency and load, never a result. One instance per core.
 class ReplicaSelector {
  public:
-  ReplicaSelector(const ReplicationOptions& options, LocalScore& local_score)
-      : options_(options), local_score_(local_score) {}
+  ReplicaSelector(const ReplicationOptions& options, LocalScore& local_score,
+                  LocalCopyPolicy& local_copies)
+      : options_(options), local_score_(local_score), local_copies_(local_copies) {}
 
   // Ordering of replicas.
 
   // A round asks the replicas in ascending order of this value.
   Duration estimate_cost(const PlannedReplica& target, MonotonicTime now) const;
+  // For a tracked read that has not looked into the local cache. Returns the index in `plan` of the
+  // preferred replica if it should be asked at once, and otherwise 0.
+  size_t choose_replica_before_cache(const ReplicaMap& replica_map, const ReplicaPlan& plan,
+                                     const PartitionKey& key);
   // For a tracked read that missed the local cache. Returns the index in `plan` of the remote
   // replica that should read its storage, or 0 for this core.
   size_t choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
@@ -106,7 +111,7 @@ class ReplicaSelector {
 
   const ReplicationOptions& options_;
   LocalScore& local_score_;
-  LocalCopyPolicy local_copies_{options_.storage_memory_bytes};
+  LocalCopyPolicy& local_copies_;
   // By adaptive kind. A request that loses to a hedge is no sample, so one slow replica does not
   // raise them.
   LatencyTracker answer_latencies_[std::to_underlying(RequestKind::forwarded_read) + 1];

@@ -20,7 +20,7 @@ PartitionKey make_key(uint64_t rank) {
 // Returns the ranks of the keys that get a copy in a million reads. A copy is never evicted.
 template <typename DrawRank>
 std::set<uint64_t> list_copied_ranks(size_t result_bytes, DrawRank draw_rank) {
-  LocalCopyPolicy policy(kMemoryBytes);
+  LocalCopyPolicy policy(kMemoryBytes, [] { return size_t{0}; });
   Random random(1);
   std::set<uint64_t> copied_ranks;
   for (int count = 0; count < 1'000'000; ++count) {
@@ -61,6 +61,22 @@ TEST(LocalCopyPolicyTest, AllKeysOfASmallWorkingSetGetCopies) {
 TEST(LocalCopyPolicyTest, TableWithSmallResultsGetsMoreCopies) {
   EXPECT_GT(list_copied_ranks(100, draw_zipf_rank).size(),
             4 * list_copied_ranks(1800, draw_zipf_rank).size());
+}
+
+TEST(LocalCopyPolicyTest, OnlyFrequentKeysUseTheirCopiesInALargeCache) {
+  for (const size_t cache_bytes : {kMemoryBytes / 8, kMemoryBytes / 2}) {
+    LocalCopyPolicy policy(kMemoryBytes, [&] { return cache_bytes; });
+    policy.record_result_size(kTableId, 1800);
+    Random random(1);
+    int hot_bypass_count = 0;
+    int cold_bypass_count = 0;
+    for (int count = 0; count < 10'000; ++count) {
+      hot_bypass_count += policy.should_bypass_cache(make_key(0));
+      cold_bypass_count += policy.should_bypass_cache(make_key(1 + random.draw_below(1'000'000)));
+    }
+    EXPECT_LT(hot_bypass_count, 10);
+    EXPECT_EQ(cold_bypass_count, cache_bytes == kMemoryBytes / 2 ? 10'000 : 0);
+  }
 }
 
 }  // namespace
