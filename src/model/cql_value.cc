@@ -1,7 +1,6 @@
 #include "model/cql_value.h"
 
 #include <algorithm>
-#include <map>
 
 #include "model/big_integer.h"
 #include "model/key_codec.h"
@@ -127,20 +126,40 @@ void append_normalized_element(ByteBuffer& output, const CqlType& type,
 }
 
 void append_sorted_collection(ByteBuffer& output, const CqlType& type, Bytes value) {
-  // From the key component of a set element or map key to the entry in wire form.
-  std::map<std::string, ByteBuffer> entries;
+  // Offsets in `buffer`: the entry in wire form, and then the key component by which it sorts.
+  struct Entry {
+    size_t start, key_start, end;
+  };
+  ByteBuffer buffer;
+  ByteBuffer key;
+  std::vector<Entry> entries;
   ByteReader reader(value.substr(sizeof(int32_t)));
   while (!reader.is_at_end()) {
-    ByteBuffer entry;
-    append_normalized_element(entry, type.parameters[0], read_element(reader));
-    std::string key(encode_key(type.parameters[0], entry.view().substr(sizeof(int32_t))).view());
+    const size_t start = buffer.size();
+    append_normalized_element(buffer, type.parameters[0], read_element(reader));
+    key.clear();
+    append_key_component(key, type.parameters[0], false,
+                         buffer.view().substr(start + sizeof(int32_t)));
     if (type.kind == TypeKind::map) {
-      append_normalized_element(entry, type.parameters[1], read_element(reader));
+      append_normalized_element(buffer, type.parameters[1], read_element(reader));
     }
-    entries[std::move(key)] = std::move(entry);
+    const size_t key_start = buffer.size();
+    buffer.append(key);
+    entries.push_back({start, key_start, buffer.size()});
   }
+  const auto get_key = [&](const Entry& entry) {
+    return buffer.view().substr(entry.key_start, entry.end - entry.key_start);
+  };
+  // The last of the entries with one key wins.
+  const auto get_order = [&](const Entry& entry) {
+    return std::pair(get_key(entry), ~entry.start);
+  };
+  if (!std::ranges::is_sorted(entries, {}, get_order)) std::ranges::sort(entries, {}, get_order);
+  entries.erase(std::ranges::unique(entries, {}, get_key).begin(), entries.end());
   append_big_endian<int32_t>(output, entries.size());
-  for (const auto& [key, entry] : entries) output.append(entry);
+  for (const Entry& entry : entries) {
+    output.append(buffer.view().substr(entry.start, entry.key_start - entry.start));
+  }
 }
 
 }  // namespace
