@@ -110,3 +110,25 @@ cleanup, while the new node's cache is cold and the others free their files.
 A node of 2.25 TB and 32 cores has 70 GB per core. At 150 MB/s per core that is 8 minutes, so an idle cluster is limited
 by the receiver's network or disk: 12 minutes at 25 Gbit/s, 30 at 10 Gbit/s. Under load, each core has four streams from
 different sources, up to 67 MB/s and 18 minutes. These are extrapolations.
+
+## The backlog of a stream
+
+A rebuild under the brief's load copied 22 MB/s per core, against a target of 65. It used under 1 ms of CPU per MB on all nodes together, so the disk scheduler
+set the rate. A stream reported a backlog of 0.25. If other users of a device keep more than 0.5% of the foreground requests late, the
+budget stays at its floor, and that backlog allows 0.15 requests in flight on a node of one or two cores.
+
+| Backlog | Quiet machine: MB/s per receiving core | Late reads; worst second | Late writes | Separate noisy machines: MB/s per core, three runs |
+|---|---|---|---|---|
+| 0.25 | 56 | 0.17%; 0.6% | | 11, 9, 14 |
+| 0.5 (chosen) | 141 | 0.13%; 0.3% | 0.13% | 21, 28, 36 |
+| 0.75 | 182 | 0.27%; 0.7% | 0.31% | 55, 81, 78 |
+
+The quiet runs are the scenario `replacement` on 3 nodes of 2 cores and one disk, at 14,000 operations/s, with 3.05 GB; each ran once, and includes the start of the node.
+The separate machines are those of [another entry](../measurements/separate-machines.md), where about a fifth of the disk requests were late without any stream. Their
+latency varied too much to show an effect on reads. Their runs alternated, and ended after 64 s.
+
+A stream now reports the same backlog as other work that an operator waits for. A backlog of 0.75 would reach the target on those noisy disks, but it doubled the late reads on the quiet one.
+
+**Choosing the least busy source gained nothing measurable.** One whole rebuild on those machines averaged 5 MB/s per core, and the guess was that all streams
+waited for one slow source. Choosing the source with the fewest running streams gave 13, 9 and 10 MB/s at a backlog of 0.25, so it was removed.
+Those runs ended before the last ranges, where it should matter most. The runs at 0.5 and 0.75 on these machines included it.

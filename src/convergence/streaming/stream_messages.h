@@ -11,8 +11,6 @@
 // docs/manual/topology.md.
 namespace widecore::convergence {
 
-// What both sides report: a copy comes before repair, and after the replay to a serving replica.
-inline constexpr double kStreamBacklog = 0.25;
 // For opening a stream and for each batch. The source may have to merge and write some large files
 // first.
 inline constexpr Duration kStreamBatchTimeout = 50s;

@@ -56,7 +56,7 @@ Task<Result<bool>> StreamReceiver::check_should_stream() const {
 }
 
 Task<Result<>> StreamReceiver::copy_files() {
-  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kStreamBacklog);
+  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kAwaitedWorkBacklog);
   const auto [first_core, last_core] =
       storage::find_overlapping_cores(get_core_id(), get_core_count(), source_core_count_);
   for (CoreId source_core = first_core; source_core <= last_core; ++source_core) {

@@ -92,7 +92,7 @@ Task<std::vector<NodeId>> StreamSource::list_lagging_peers(std::vector<NodeId> p
 
 Task<Result<std::optional<StreamedBatch>>> StreamSource::prepare_next_batch(
     NextBatchRequest request) {
-  BacklogReporter backlog_reporter(SchedulingClass::catch_up, kStreamBacklog);
+  BacklogReporter backlog_reporter(SchedulingClass::catch_up, kAwaitedWorkBacklog);
   // The receiver would request a batch that times out again.
   Timer urgency_timer([&backlog_reporter] { backlog_reporter.set_backlog(1); });
   urgency_timer.arm_after(kStreamBatchTimeout / 4);
@@ -124,7 +124,7 @@ Task<Result<ByteBuffer>> StreamSource::read_file_part(FilePartRequest request) {
                          request.size, request.file_number);
   }
   const std::shared_ptr<storage::SSTable> sstable = file->second;
-  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kStreamBacklog);
+  const BacklogReporter backlog_reporter(SchedulingClass::catch_up, kAwaitedWorkBacklog);
   if (core_.store->get_tree().get_context().last_foreground_read_time >
       get_monotonic_time() - kBusyWindow) {
     co_await rate_limiter_.wait_for_bytes(request.size, busy_bytes_per_second_);
