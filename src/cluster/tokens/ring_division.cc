@@ -21,6 +21,10 @@ constexpr size_t kMinSwapCount = 500;
 constexpr size_t kMaxSwapCount = 20'000;
 // Bounds the time for racks of very different sizes.
 constexpr size_t kMaxWalkLength = 8;
+// It is arbitrary, but no range ends at a round token.
+constexpr uint64_t kFirstPosition = 0x9e3779b97f4a7c15;
+// The datacenters' ranges end within 32 positions of each other.
+constexpr uint64_t kMaxOffset = uint64_t{32} << 32;
 
 struct PlannedRange {
   uint32_t group_id;
@@ -186,11 +190,14 @@ GroupLayout divide_ring(std::span<const WeightedGroup> groups,
     layout.groups.push_back(group.members);
     total_size += group.weight * whole_range_count;
   }
-  // Staggers the datacenters by the golden ratio.
-  uint64_t end = (used_positions.size() + 1) * 0x9e3779b97f4a7c15;
+  // Datacenters of equal shape get the same ranges, so that a group sends its writes to one group
+  // of each. A small offset decides which comes first, and so gets the range with SimpleStrategy.
+  Random random(*std::ranges::max(groups.front().members));
+  uint64_t end = kFirstPosition;
   for (const PlannedRange& range : RoundOptimizer(layout, groups, rack_indexes).order_ranges()) {
     end += static_cast<uint64_t>(0x1p64 / total_size * range.size);
-    const uint64_t position = find_unused_position(end, used_positions);
+    const uint64_t position =
+        find_unused_position(end - random.draw_below(kMaxOffset), used_positions);
     used_positions.insert(position);
     layout.ranges.push_back({position, range.group_id, range.permutation_index});
   }

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kTickInterval = 250ms;
 // It exceeds the delay of a watermark report.
 constexpr Duration kStreamPollInterval = kTickInterval / 10;
+// With several datacenters, it also exceeds a usual round trip between them.
+constexpr Duration kRemoteStreamPollInterval = kTickInterval / 2;
 // A restart delivers the writes of up to this long again.
 constexpr Duration kCheckpointInterval = 2s;
 constexpr uint64_t kWriteExpiryTickCount = (kMaxWriteRoundDuration + 5s) / kTickInterval;
@@ -253,9 +255,15 @@ Task<> CatchUpService::run_service() {
 
 Task<> CatchUpService::poll_streams_for_one_tick() {
   PendingWrites& pending = deliveries_.get_pending_writes();
+  const bool is_one_datacenter = std::ranges::all_of(pending.list_peers(), [this](NodeId peer) {
+    const auto& metadata = context_.cluster.get_metadata();
+    return metadata == nullptr || peer >= metadata->get_nodes().size() ||
+           metadata->is_in_local_datacenter(peer);
+  });
+  const Duration interval = is_one_datacenter ? kStreamPollInterval : kRemoteStreamPollInterval;
   const MonotonicTime end_time = get_monotonic_time() + kTickInterval;
   while (get_monotonic_time() < end_time) {
-    co_await sleep_until(std::min(end_time, get_monotonic_time() + kStreamPollInterval));
+    co_await sleep_until(std::min(end_time, get_monotonic_time() + interval));
     for (const NodeId peer : pending.list_peers()) {
       if (pending.expedite_blocking_streams(peer)) start_replay(peer);
     }

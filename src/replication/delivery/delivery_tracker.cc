@@ -35,8 +35,10 @@ DeliveryTracker::DeliveryTracker(rpc::RpcService& rpc, const storage::Store& sto
       own_stream_id_(draw_stream_id()),
       last_submitted_sequence_(store.get_durable_sequence()),
       last_writes_(kLastWriteSlotCount,
-                   static_cast<uint32_t>(last_submitted_sequence_.get_value())),
-      report_timer_([this] { send_reports(); }) {
+                   static_cast<uint32_t>(last_submitted_sequence_.get_value())) {
+  for (RecipientGroup& group : recipient_groups_) {
+    group.timer.set_callback([this, &group] { send_reports(group); });
+  }
   rpc.register_raw_handler(kWatermarkVerb, [this](const rpc::Responder& /*responder*/,
                                                   Bytes payload) { handle_report(payload); });
 }
@@ -45,7 +47,9 @@ void DeliveryTracker::add_report_recipient(Replica& receiver, StreamId stream_id
                                            const NodeList& peers, LogSequence sequence) {
   if (stream_id != get_own_stream_id() && stream_id != get_replay_stream_id()) return;
   auto& promises = receiver.promised_watermarks;
-  if (promises.empty() && !peers.empty()) recipients_.push_back(&receiver);
+  if (promises.empty() && !peers.empty()) {
+    recipient_groups_[receiver.is_in_local_datacenter ? 0 : 1].recipients.push_back(&receiver);
+  }
   for (const NodeId peer : peers) {
     const auto promise = std::ranges::find_if(promises, [&](const PromisedWatermark& existing) {
       return existing.peer == peer && existing.stream_id == stream_id;
@@ -140,12 +144,14 @@ LogSequence DeliveryTracker::refresh_known_cursor(NodeId peer) {
 
 void DeliveryTracker::renew_streams() {
   if (interrupted_peers_.empty()) return;
-  std::erase_if(recipients_, [this](Replica* receiver) {
-    std::erase_if(receiver->promised_watermarks, [this](const PromisedWatermark& promise) {
-      return interrupted_peers_.contains(promise.peer);
+  for (RecipientGroup& group : recipient_groups_) {
+    std::erase_if(group.recipients, [this](Replica* receiver) {
+      std::erase_if(receiver->promised_watermarks, [this](const PromisedWatermark& promise) {
+        return interrupted_peers_.contains(promise.peer);
+      });
+      return receiver->promised_watermarks.empty();
     });
-    return receiver->promised_watermarks.empty();
-  });
+  }
   interrupted_peers_.clear();
   own_stream_id_ = draw_stream_id();
 }
@@ -160,8 +166,8 @@ LogSequence DeliveryTracker::get_watermark(StreamId stream_id, NodeId peer) {
   return std::min(pending_writes_.get_own_cursor(peer), store_.get_durable_sequence() + 1);
 }
 
-void DeliveryTracker::send_reports() {
-  std::erase_if(recipients_, [this](Replica* receiver) {
+void DeliveryTracker::send_reports(RecipientGroup& group) {
+  std::erase_if(group.recipients, [this](Replica* receiver) {
     send_report(*receiver);
     return receiver->promised_watermarks.empty();
   });

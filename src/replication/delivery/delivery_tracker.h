@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 
@@ -46,7 +47,9 @@ class DeliveryTracker {
                             LogSequence sequence);
   // Call whenever a watermark may have advanced.
   void schedule_reports() {
-    if (!recipients_.empty() && !report_timer_.is_armed()) report_timer_.arm_after(kReportDelay);
+    for (RecipientGroup& group : recipient_groups_) {
+      if (!group.recipients.empty() && !group.timer.is_armed()) group.timer.arm_after(group.delay);
+    }
   }
 
   // `peer` has every record below the result that names it, unless needs_repair(peer).
@@ -137,6 +140,16 @@ class DeliveryTracker {
  private:
   // Reports leave with other traffic on a busy core; the delay bounds their rate.
   static constexpr Duration kReportDelay = 1ms;
+  // For other datacenters, where a write is pending for a long round trip anyway. With its
+  // deferral, a report must still arrive within each poll for blocking streams.
+  static constexpr Duration kRemoteReportDelay = 8ms;
+
+  // Replicas that have promised watermarks, and get their reports together.
+  struct RecipientGroup {
+    Duration delay;
+    std::vector<Replica*> recipients;
+    Timer timer;
+  };
 
   // Partitions that share a slot only cause needless digest reads: about 0.2% at 50,000 writes/s.
   static constexpr size_t kLastWriteSlotCount = 65536;
@@ -151,7 +164,7 @@ class DeliveryTracker {
   }
 
   LogSequence get_watermark(StreamId stream_id, NodeId peer);
-  void send_reports();
+  void send_reports(RecipientGroup& group);
   void send_report(Replica& receiver);
   void handle_report(Bytes payload);
 
@@ -177,8 +190,8 @@ class DeliveryTracker {
   std::map<NodeId, LogSequence> lost_record_ends_;
   std::set<NodeId> new_partners_;       // Valid for those in `repair_marks_`.
   std::set<NodeId> interrupted_peers_;  // Marked since the current streams began.
-  std::vector<Replica*> recipients_;    // The replicas that have promised watermarks.
-  Timer report_timer_;
+  // Those of the local datacenter, and the others.
+  std::array<RecipientGroup, 2> recipient_groups_{{{kReportDelay}, {kRemoteReportDelay}}};
 };
 
 }  // namespace widecore::replication

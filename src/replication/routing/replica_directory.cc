@@ -315,6 +315,7 @@ Replica& ReplicaDirectory::get_remote_replica(NodeId node_id, CoreId core) {
     const rpc::Endpoint endpoint = node.get_endpoint(core);
     replica = &remote_replicas_[endpoint];
     replica->peer = &rpc_.get_peer(endpoint, rpc::Lane::foreground);
+    replica->is_in_local_datacenter = cluster_.get_metadata()->is_in_local_datacenter(node_id);
   }
   return *replica;
 }

@@ -26,6 +26,7 @@ struct PromisedWatermark {
 struct Replica {
   // The foreground lane. Null for this core itself.
   rpc::Peer* peer = nullptr;
+  bool is_in_local_datacenter = true;
   LatencyEstimator read_latency;
   // The keys for which it is not asked to be the data replica, because it was slow or refused.
   ReadRamp data_ramp;

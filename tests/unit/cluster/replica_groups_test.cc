@@ -239,6 +239,31 @@ TEST(ReplicaGroupsTest, DatacentersHaveTheirOwnGroupsAndDistinctTokens) {
   EXPECT_EQ(std::ranges::adjacent_find(ring.get_tokens()), ring.get_tokens().end());
 }
 
+TEST(ReplicaGroupsTest, DatacentersOfEqualShapeSendNearlyAllWritesToFewRemoteNodes) {
+  Nodes nodes;
+  for (const char* datacenter : {"east", "west", "north"}) {
+    for (size_t index = 0; index < 42; ++index) {
+      nodes.push_back({datacenter, std::to_string(index % 3)});
+    }
+    admit_nodes(nodes);
+  }
+  const auto ring = std::make_shared<const TokenRing>(nodes, TokenGrouping::grouped);
+  const ReplicaMap map(
+      ring, {ReplicationStrategy::network_topology, 0, {{"east", 3}, {"west", 3}, {"north", 3}}});
+  for (size_t id = 0; id < nodes.size(); ++id) {
+    std::set<NodeId> replicas;
+    for (const size_t index : map.list_node_ranges(id)) {
+      if (ring->get_range_fraction(index) < 1e-8) continue;
+      replicas.insert(map.get_range_replicas(index).begin(), map.get_range_replicas(index).end());
+    }
+    EXPECT_EQ(replicas.size(), 3 * 5) << id;
+  }
+  const std::vector<double> loads = ReplicaMap(ring, {.replication_factor = 3}).compute_ownership();
+  for (size_t first_id = 0; first_id < nodes.size(); first_id += 42) {
+    EXPECT_NEAR(std::accumulate(&loads[first_id], &loads[first_id] + 42, 0.0), 1, 0.2) << first_id;
+  }
+}
+
 TEST(ReplicaGroupsTest, DatacenterWithUngroupedTokensGrowsWithoutGroups) {
   Nodes nodes = form_cluster(5, 1, 0);
   add_nodes(nodes, 3, 1);
