@@ -32,7 +32,9 @@ from typing import Any
 from scale.node import SEED_COUNT, fetch_metrics, sleep_until
 
 FIRST_PORT = 10000
-PORT_NAMES = ("cql", "shard-aware", "internode", "http")
+# Each core has a datagram port, so the ports of a layout end with a range.
+PORTS_PER_LAYOUT = 100
+PORT_NAMES = ("cql", "shard-aware", "internode", "http", "cql-datagram")
 WAIT_TIMEOUT_S = 60
 # The clients connect, and warm up, in the first seconds of each step.
 SETUP_S = 3
@@ -49,7 +51,7 @@ class Layout:
     settings: list[str]
 
     def get_port(self, name: str) -> int:
-        return FIRST_PORT + len(PORT_NAMES) * self.index + PORT_NAMES.index(name)
+        return FIRST_PORT + PORTS_PER_LAYOUT * self.index + PORT_NAMES.index(name)
 
 
 class Machine:
@@ -75,7 +77,7 @@ class Machine:
     def start_server(self) -> None:
         self.directory.mkdir(parents=True, exist_ok=True)
         command = [
-            *(self.options.binary, "server", "--cores=1"),
+            *(self.options.binary, "server", f"--cores={self.options.cores}"),
             f"--listen-address={self.members[self.rank]}",
             f"--seeds={','.join(self.members[:SEED_COUNT])}",
             f"--data-directory={self.directory / 'data'}",
@@ -111,33 +113,39 @@ class Machine:
                     "widecore_nodes_serving", lambda count: count == len(self.members)
                 )
             case "load", False:
-                self.run_benchmark(
-                    self.cluster_index, "--load-part", str(self.rank), str(self.client_count)
-                )
+                part = ("--load-part", str(self.rank), str(self.client_count))
+                self.run_benchmark(self.cluster_index, self.options.loaded_workload, *part)
             case "settle", True:
                 self.wait_for_metric("widecore_catch_up_pending_records", lambda count: count == 0)
-                self.wait_for_metric("widecore_compaction_backlog_ratio", lambda ratio: ratio <= 1)
+                self.wait_for_metric(
+                    "widecore_compaction_backlog_ratio",
+                    lambda ratio_sum: ratio_sum <= self.options.cores,
+                )
             case "stop", True:
                 self.send_signal(signal.SIGKILL)
 
-    def run_benchmark(self, cluster_index: int, *flags: str) -> str:
+    def run_benchmark(self, cluster_index: int, workload: str, *flags: str) -> str:
         command = [
-            *(self.options.binary, "bench", "bid-lookup", "--json", "--threads=1"),
+            *(self.options.binary, "bench", workload, "--json", "--threads=1"),
             *("--metrics-port=0", "--username=admin", "--read-budget-ms=20"),
             f"--hosts={self.list_members(cluster_index)[self.rank % SEED_COUNT]}",
             f"--port={self.layout.get_port('cql')}",
             f"--password-file={self.options.password_file}",
             f"--users={self.options.users_per_node * len(self.members)}",
+            *(f"--{flag}" for flag in self.options.bench_flags),
             *flags,
         ]
         self.directory.parent.mkdir(parents=True, exist_ok=True)
         with self.directory.with_suffix(".log").open("a") as log:
             return subprocess.check_output(command, stderr=log, text=True)
 
-    def run_client_step(self, rate_per_core: int, flags: list[str]) -> dict[str, Any]:
+    def run_client_step(self, load: str, flags: list[str]) -> dict[str, Any]:
         process_count = self.options.client_processes
+        core_count = self.options.cores * len(self.members)
+        load_name, load_per_core = load.split("=")
+        workload = flags.pop(0) if flags and flags[0].startswith("bid-") else "bid-lookup"
         options = {
-            "rate": rate_per_core * len(self.members) // (self.client_count * process_count),
+            load_name: int(load_per_core) * core_count // (self.client_count * process_count),
             # The servers of all layouts have the same number of client connections.
             "connections": self.cluster_count,
             "warmup": WARMUP_S,
@@ -148,7 +156,7 @@ class Machine:
 
         def run_process(index: int) -> Any:
             cluster_index = (self.cluster_index + index) % self.cluster_count
-            output = self.run_benchmark(cluster_index, *(f"--{flag}" for flag in flags))
+            output = self.run_benchmark(cluster_index, workload, *(f"--{flag}" for flag in flags))
             return json.loads(output)["runs"][0]
 
         with ThreadPoolExecutor(process_count) as executor:
@@ -203,7 +211,7 @@ def run_steps(options: argparse.Namespace, machines: list[Machine]) -> None:
     if time.time() > options.start_time:
         raise ValueError(f"--start-time={options.start_time} has passed")
     for number, step in enumerate(options.steps):
-        layout_index, rate_per_core, *flags = step.split(":")
+        layout_index, load, *flags = step.split(":")
         machine = machines[int(layout_index)]
         start_time = options.start_time + number * (SETUP_S + WARMUP_S + options.duration)
         sleep_until(start_time)
@@ -212,7 +220,7 @@ def run_steps(options: argparse.Namespace, machines: list[Machine]) -> None:
         if not machine.is_server:
             with ThreadPoolExecutor() as executor:
                 rates = executor.submit(machine.measure_rates, start_time)
-                result = machine.run_client_step(int(rate_per_core), flags)
+                result = machine.run_client_step(load, flags)
             result["client_rates"] = rates.result()
         elif options.phase == "replace" and options.index == len(options.servers) - 1:
             result = machine.replace_server(start_time)
@@ -228,7 +236,7 @@ def describe_spread(machine_rates: list[dict[str, float]], name: str) -> list[fl
     return [round(statistics.mean(values), 2), round(max(values), 2)]
 
 
-def summarize_step(results: list[dict[str, Any]]) -> dict[str, Any]:
+def summarize_step(results: list[dict[str, Any]], core_count: int) -> dict[str, Any]:
     runs = [run for result in results for run in result.get("runs", [])]
     end_times = [result["end_time"] for result in results if "runs" in result]
     server_rates = [result["rates"] for result in results if result.get("rates")]
@@ -245,17 +253,19 @@ def summarize_step(results: list[dict[str, Any]]) -> dict[str, Any]:
     busy = "widecore_core_busy_seconds_total"
     return {
         "clients": len(runs),
+        "rate_per_core": round(operation_rate / (core_count * len(server_rates))),
         "late_percent": round(100 * late_read_count / sum(run["reads"] for run in runs), 2),
         "p99_ms": [p99_values[0], p99_values[len(runs) // 2], p99_values[-1]],
         "errors": sum(sum(run["errors"].values()) for run in runs),
         "wrong_answers": sum(run["wrong_answers"] for run in runs),
         "sends_per_operation": round(totals["widecore_network_sends_total"] / operation_rate, 2),
+        "frames_per_operation": round(totals["widecore_rpc_sent_frames_total"] / operation_rate, 2),
         "cpu_us_per_operation": round(1e6 * totals[busy] / operation_rate),
         "hedges_per_operation": round(
             totals["widecore_coordinator_hedges_total"] / operation_rate, 3
         ),
         "max_relative_requests": round(max_requests / mean_requests, 2),
-        "core_load": describe_spread(server_rates, busy),
+        "busy_cores": describe_spread(server_rates, busy),
         "server_cpus": describe_spread(server_rates, "cpu_seconds"),
         "client_cpus": describe_spread(client_rates, "cpu_seconds"),
         "server_segments": describe_spread(server_rates, "segments"),
@@ -265,13 +275,14 @@ def summarize_step(results: list[dict[str, Any]]) -> dict[str, Any]:
     }
 
 
-def print_report(output_directory: Path) -> None:
+def print_report(output_directory: Path, core_count: int) -> None:
     steps = defaultdict(list)
     for path in output_directory.rglob("step-*.json"):
         result = json.loads(path.read_text())
         steps[result["start_time"], result["step"]].append(result)
     for (_, step), results in sorted(steps.items()):
-        print(step, *(f"{name}={value}" for name, value in summarize_step(results).items()))
+        summary = summarize_step(results, core_count)
+        print(step, *(f"{name}={value}" for name, value in summary.items()))
 
 
 def parse_options() -> argparse.Namespace:
@@ -294,12 +305,20 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--index", type=int)
     parser.add_argument("--layouts", nargs="+", help="each is SIZE[,SETTING=VALUE...]")
     parser.add_argument("--settings", nargs="+", default=[], help="SETTING=VALUE, for all layouts")
+    parser.add_argument("--cores", type=int, default=1, help="of each node")
+    parser.add_argument(
+        "--loaded-workload", default="bid-lookup", help="bid-ranking also serves bid-lookup"
+    )
+    parser.add_argument("--bench-flags", nargs="+", default=[], help="for the load and all steps")
     parser.add_argument("--users-per-node", type=int, default=45833)
     parser.add_argument("--directory", type=Path, help="for the data and the logs")
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--password-file", help="also the cluster secret")
     parser.add_argument(
-        "--steps", nargs="+", help="each is LAYOUT_INDEX:RATE_PER_CORE[:BENCH_FLAG...]"
+        "--steps",
+        nargs="+",
+        help="each is LAYOUT_INDEX:LOAD[:WORKLOAD][:BENCH_FLAG...], where LOAD is rate=COUNT or "
+        "concurrency=COUNT for each server core",
     )
     parser.add_argument("--duration", type=int, default=7, help="measured seconds of each step")
     parser.add_argument("--start-time", type=int, help="Unix time, equal on all machines")
@@ -309,7 +328,7 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     if options.phase == "report":
-        print_report(options.output_directory)
+        print_report(options.output_directory, options.cores)
         return
     machines = []
     for index, text in enumerate(options.layouts):
