@@ -24,6 +24,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Compaction by read role](design/compaction-by-read-role.md)
 - [Compaction: one run on disk, the rest in memory](design/compaction.md)
 - [A recursive-descent parser, and schema changes validated in the log](design/cql-parser.md)
+- [Traffic between datacenters](design/datacenter-links.md)
 - [Lookups in datagrams](design/datagram-lookups.md)
 - [Noticing a rolled-back disk](design/disk-recovery.md)
 - [An overloaded disk, and short stalls](design/disk-overload.md)
@@ -103,6 +104,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Review of the tests that changed after `eded327`](measurements/review-of-changed-tests.md)
 - [Production events on 40 nodes](measurements/production-events.md)
 - [Two runs of all scenarios](measurements/scenario-runs.md)
+- [Three questions on separate machines](measurements/separate-machines.md)
 - [Whole-cluster simulation](measurements/simulation.md)
 - [Soak](measurements/soak.md)
 
