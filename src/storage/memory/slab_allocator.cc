@@ -25,6 +25,9 @@ constexpr size_t kMaxPageBytes = 256_KiB;
 constexpr size_t kMinPageBytes = 4_KiB;
 // Each size class leaves about half of a page unused, which must be little of the capacity.
 constexpr size_t kMinPageCount = 256;
+constexpr size_t kPagesPerContainer = 4;
+// A class uses the pages in containers if one has at least this many slots.
+constexpr size_t kMinSmallPageSlotCount = 8;
 constexpr size_t kMinSlotBytes = 64;
 // The reclaimable pages may be this fraction of the capacity.
 constexpr size_t kWasteDivisor = 128;
@@ -60,27 +63,42 @@ struct SlabAllocator::Page {
   SlotHeader& get_slot(uint32_t offset) {
     return *reinterpret_cast<SlotHeader*>(reinterpret_cast<char*>(this) + offset);
   }
+  // Advances `index` to a used slot, of which there must be one. Those precede all untouched ones.
+  SlotHeader& find_used_slot(uint32_t& index) {
+    while (get_slot(get_slot_offset(index)).offset == 0) ++index;
+    return get_slot(get_slot_offset(index));
+  }
   uint32_t get_free_slot_count() const { return size_class.slots_per_page - used_slot_count; }
 
   SlabAllocator& allocator;
   SizeClass& size_class;
   uint32_t used_slot_count = 0;
   uint32_t first_free_offset = 0;  // 0: the used slots are a prefix, and the others are untouched.
-  size_t partial_index = 0;
+  uint32_t partial_index = 0;
+  bool is_evacuated = false;
 };
 
 SlabAllocator::SlabAllocator(size_t capacity_bytes)
     : page_bytes_(
           std::clamp(std::bit_floor(capacity_bytes / kMinPageCount), kMinPageBytes, kMaxPageBytes)),
-      max_reclaimable_page_count_(capacity_bytes / kWasteDivisor / page_bytes_) {
-  for (size_t size = kMinSlotBytes; size <= page_bytes_ / 2;
-       size = get_next_class_size(size, capacity_bytes / page_bytes_)) {
-    // The slots fill their page, so they are slightly smaller or larger than `size`.
-    const uint32_t count = page_bytes_ / size;
-    if (!size_classes_.empty() && size_classes_.back().slots_per_page == count) continue;
-    const uint32_t slot_bytes = align_down((page_bytes_ - sizeof(Page)) / count, kAlignment);
-    size_classes_.push_back({.slot_bytes = slot_bytes, .slots_per_page = count});
+      max_reclaimable_bytes_(capacity_bytes / kWasteDivisor),
+      container_class_(make_size_class(page_bytes_, page_bytes_ / kPagesPerContainer)) {
+  for (size_t size = kMinSlotBytes; size <= page_bytes_ / 2;) {
+    const bool is_small = size * kMinSmallPageSlotCount * kPagesPerContainer <= page_bytes_;
+    SizeClass size_class = make_size_class(
+        is_small ? container_class_.slot_bytes - sizeof(SlotHeader) : page_bytes_, size);
+    size = get_next_class_size(size, capacity_bytes / size_class.page_bytes);
+    if (size_classes_.empty() || size_classes_.back().slot_bytes < size_class.slot_bytes)
+      size_classes_.push_back(std::move(size_class));
   }
+}
+
+SlabAllocator::SizeClass SlabAllocator::make_size_class(size_t page_bytes, size_t slot_bytes) {
+  const uint32_t count = std::bit_ceil(page_bytes) / slot_bytes;
+  return {.page_bytes = static_cast<uint32_t>(page_bytes),
+          .slot_bytes =
+              static_cast<uint32_t>(align_down((page_bytes - sizeof(Page)) / count, kAlignment)),
+          .slots_per_page = count};
 }
 
 Allocation SlabAllocator::allocate_bytes(AllocationSource source, size_t size) {
@@ -106,8 +124,11 @@ void SlabAllocator::free_bytes(void* address) {
 
 Allocation SlabAllocator::allocate_slot(SizeClass& size_class, uint32_t owner_id) {
   if (size_class.partial_pages.empty()) {
-    ++page_count_;
-    add_partial_page(*new (::operator new(page_bytes_)) Page{*this, size_class});
+    const bool is_in_container = size_class.page_bytes != page_bytes_;
+    page_count_ += !is_in_container;
+    void* const address =
+        is_in_container ? allocate_slot(container_class_, 0).address : ::operator new(page_bytes_);
+    add_partial_page(*new (address) Page{*this, size_class});
   }
   Page& page = *size_class.partial_pages.back();
   uint32_t offset = page.first_free_offset;
@@ -117,7 +138,7 @@ Allocation SlabAllocator::allocate_slot(SizeClass& size_class, uint32_t owner_id
     offset = page.get_slot_offset(page.used_slot_count);
   }
   ++page.used_slot_count;
-  used_bytes_ += size_class.slot_bytes;
+  if (&size_class != &container_class_) used_bytes_ += size_class.slot_bytes;
   set_free_slot_count(size_class, size_class.free_slot_count - 1);
   if (page.get_free_slot_count() == 0) size_class.partial_pages.pop_back();
   auto* const slot = new (&page.get_slot(offset)) SlotHeader{offset, owner_id};
@@ -131,8 +152,8 @@ void SlabAllocator::free_slot(Page& page, SlotHeader& slot) {
   ASAN_POISON_MEMORY_REGION(&slot + 1, size_class.slot_bytes - sizeof(SlotHeader));
   slot.owner_id = std::exchange(page.first_free_offset, std::exchange(slot.offset, 0));
   --page.used_slot_count;
-  used_bytes_ -= size_class.slot_bytes;
-  if (&page != evacuated_page_) {
+  if (&size_class != &container_class_) used_bytes_ -= size_class.slot_bytes;
+  if (!page.is_evacuated) {
     if (page.get_free_slot_count() == 1) {
       add_partial_page(page);
     } else {
@@ -140,19 +161,18 @@ void SlabAllocator::free_slot(Page& page, SlotHeader& slot) {
     }
   }
   if (page.used_slot_count != 0) return;
-  if (&page == evacuated_page_) {
-    evacuated_page_ = nullptr;
-  } else {
-    remove_partial_page(page);
-  }
+  if (&page == evacuated_page_) evacuated_page_ = nullptr;
+  if (&page == evacuated_container_) evacuated_container_ = nullptr;
+  if (!page.is_evacuated) remove_partial_page(page);
+  if (size_class.page_bytes != page_bytes_) return free_bytes(&page);
   --page_count_;
   ::operator delete(&page);
 }
 
 void SlabAllocator::set_free_slot_count(SizeClass& size_class, size_t count) {
-  reclaimable_page_count_ -= size_class.free_slot_count / size_class.slots_per_page;
+  reclaimable_bytes_ -= size_class.get_reclaimable_bytes();
   size_class.free_slot_count = count;
-  reclaimable_page_count_ += count / size_class.slots_per_page;
+  reclaimable_bytes_ += size_class.get_reclaimable_bytes();
 }
 
 void SlabAllocator::add_partial_page(Page& page) {
@@ -171,29 +191,38 @@ void SlabAllocator::remove_partial_page(Page& page) {
   set_free_slot_count(size_class, size_class.free_slot_count - page.get_free_slot_count());
 }
 
+void SlabAllocator::mark_evacuated(Page& page) {
+  if (page.get_free_slot_count() != 0) remove_partial_page(page);
+  page.is_evacuated = true;
+  if (&page.size_class == &container_class_) {
+    evacuated_container_ = &page;
+    return;
+  }
+  evacuated_page_ = &page;
+  evacuated_page_bytes_ = page.size_class.page_bytes;
+  evacuated_slot_count_ = 0;
+}
+
 // The class with the most free memory has at least a page of it, so its other pages have space for
 // the moved allocations. The pages at the start of its list were allocated from least recently.
 void SlabAllocator::start_evacuation() {
-  const SizeClass& size_class =
-      *std::ranges::max_element(size_classes_, {}, [](const SizeClass& candidate) {
-        return candidate.free_slot_count / candidate.slots_per_page;
-      });
-  const std::span pages(size_class.partial_pages);
-  evacuated_page_ = std::ranges::min(pages.first(std::min(pages.size(), kSampledPageCount)), {},
-                                     &Page::used_slot_count);
-  evacuated_slot_count_ = 0;
-  remove_partial_page(*evacuated_page_);
+  const SizeClass* size_class =
+      &*std::ranges::max_element(size_classes_, {}, &SizeClass::get_reclaimable_bytes);
+  if (container_class_.get_reclaimable_bytes() > size_class->get_reclaimable_bytes())
+    size_class = &container_class_;
+  const std::span pages(size_class->partial_pages);
+  mark_evacuated(*std::ranges::min(pages.first(std::min(pages.size(), kSampledPageCount)), {},
+                                   &Page::used_slot_count));
 }
 
 uint32_t SlabAllocator::select_owner_to_relocate() {
-  WIDECORE_ASSERT(needs_compaction(), "reclaimable_page_count={}", reclaimable_page_count_);
-  if (evacuated_page_ == nullptr) start_evacuation();
-  // A used slot precedes all untouched ones.
-  for (;; ++evacuated_slot_count_) {
-    const SlotHeader& slot =
-        evacuated_page_->get_slot(evacuated_page_->get_slot_offset(evacuated_slot_count_));
-    if (slot.offset != 0) return slot.owner_id;
+  WIDECORE_ASSERT(needs_compaction(), "reclaimable_bytes={}", reclaimable_bytes_);
+  if (evacuated_page_ == nullptr && evacuated_container_ == nullptr) start_evacuation();
+  if (evacuated_page_ == nullptr) {
+    uint32_t index = 0;
+    mark_evacuated(*reinterpret_cast<Page*>(&evacuated_container_->find_used_slot(index) + 1));
   }
+  return evacuated_page_->find_used_slot(evacuated_slot_count_).owner_id;
 }
 
 }  // namespace widecore::storage

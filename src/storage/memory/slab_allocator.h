@@ -22,7 +22,9 @@ struct Allocation {
 // Allocates objects that their owner can move. A general allocator cannot reuse a page for another
 // size while one object is left in it, so a cache whose entries change in size keeps the peak
 // memory of every size class. This one has its user evacuate such pages. See
-// journal/design/memory-limit.md. Ownership: one core. It must outlive its allocations.
+// journal/design/memory-limit.md. A class of small allocations has smaller pages, which are slots
+// of *container* pages, because each class leaves about half of a page unused. Ownership: one core.
+// It must outlive its allocations.
 class SlabAllocator {
  public:
   static constexpr size_t kAlignment = 8;
@@ -38,14 +40,15 @@ class SlabAllocator {
 
   // Whether pages could be freed that exceed the tolerated waste.
   bool needs_compaction() const {
-    return evacuated_page_ != nullptr || reclaimable_page_count_ > max_reclaimable_page_count_;
+    return evacuated_page_ != nullptr || evacuated_container_ != nullptr ||
+           reclaimable_bytes_ > max_reclaimable_bytes_;
   }
   // Returns the owner of an allocation for which must_relocate() is true. The caller frees it, or
   // replaces it by a new one, before the next call. Requires needs_compaction().
   uint32_t select_owner_to_relocate();
   bool must_relocate(const void* address) const {
     return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(evacuated_page_) <
-               page_bytes_ &&
+               evacuated_page_bytes_ &&
            evacuated_page_ != nullptr;
   }
 
@@ -56,6 +59,10 @@ class SlabAllocator {
   struct Page;
   struct SlotHeader;
   struct SizeClass {
+    // Of the pages that would be empty if the class were packed.
+    size_t get_reclaimable_bytes() const { return free_slot_count / slots_per_page * page_bytes; }
+
+    uint32_t page_bytes = 0;
     uint32_t slot_bytes = 0;
     uint32_t slots_per_page = 0;
     size_t free_slot_count = 0;  // Of `partial_pages`.
@@ -63,21 +70,27 @@ class SlabAllocator {
     std::vector<Page*> partial_pages;
   };
 
+  // The slots fill their page, so they are slightly smaller or larger than `slot_bytes`.
+  static SizeClass make_size_class(size_t page_bytes, size_t slot_bytes);
   Allocation allocate_slot(SizeClass& size_class, uint32_t owner_id);
   void free_slot(Page& page, SlotHeader& slot);
   void set_free_slot_count(SizeClass& size_class, size_t count);
   void add_partial_page(Page& page);
   void remove_partial_page(Page& page);
+  void mark_evacuated(Page& page);
   void start_evacuation();
 
   const size_t page_bytes_;
-  const size_t max_reclaimable_page_count_;
+  const size_t max_reclaimable_bytes_;
+  SizeClass container_class_;
   std::vector<SizeClass> size_classes_;  // Ascending.
-  size_t page_count_ = 0;
+  size_t page_count_ = 0;                // Of `page_bytes_`.
   size_t used_bytes_ = 0;
-  // The pages that would be empty if each class were packed.
-  size_t reclaimable_page_count_ = 0;
+  size_t reclaimable_bytes_ = 0;  // Of all classes.
+  // Its pages are evacuated one after the other.
+  Page* evacuated_container_ = nullptr;
   Page* evacuated_page_ = nullptr;
+  uint32_t evacuated_page_bytes_ = 0;
   uint32_t evacuated_slot_count_ = 0;  // This prefix of its slots is free.
 };
 
