@@ -13,6 +13,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [The cost of a cache miss and of a replica write](design/cache-miss.md)
 - [More partitions in the same row cache](design/cache-density.md)
 - [A dense form for cached partitions](design/dense-partitions.md)
+- [Caching only the rows that reads use](design/row-subsets.md)
 - [Row cache: what to keep](design/cache-policy.md)
 - [Catch-up: log cursors against hint files](design/catch-up.md)
 - [Classic reads and internode connections](design/classic-reads.md)

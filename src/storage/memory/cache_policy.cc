@@ -29,7 +29,7 @@ constexpr size_t kMinEpochNodeCount = 256;
 // A miss of this size costs twice as much as a miss of a tiny entry.
 constexpr double kMissCostBytes = 32_KiB;
 // A victim is the worst of at least this many nodes of the main queue.
-constexpr size_t kMinSampleCount = 8;
+constexpr size_t kMinSampleCount = 16;
 constexpr double kVictimSampleWeight = 1.0 / 64;
 constexpr size_t kMaxStepCount = 64;
 

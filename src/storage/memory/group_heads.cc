@@ -12,7 +12,8 @@ constexpr uint32_t kMaxHeadsSize = 32_KiB;
 // A read with a lower limit may need only a few of the groups.
 constexpr uint32_t kMinLoadRowLimit = 100;
 
-// Such a change cannot make a head dead, which would need the rows after it.
+}  // namespace
+
 bool has_only_live_rows(const PartitionView& change, WallSeconds time) {
   if (!change.header.is_empty()) return false;
   for (EntryCursor entry(change.entries); entry.is_valid(); entry.advance()) {
@@ -26,8 +27,6 @@ bool has_only_live_rows(const PartitionView& change, WallSeconds time) {
   }
   return true;
 }
-
-}  // namespace
 
 ReadCommand GroupHeads::make_command() const {
   return {.slice = {.group_component_count = group_component_count_},
@@ -55,13 +54,9 @@ bool GroupHeads::build_heads(const PackedPartition& partition, const ReadCommand
   return false;
 }
 
-bool GroupHeads::can_merge_change(Bytes change) const {
-  return has_only_live_rows(parse_partition(change), valid_until_);
-}
-
 bool GroupHeads::merge_change(Bytes old_heads, Bytes change, ByteBuffer& scratch,
                               ReadResult& heads) {
-  if (!can_merge_change(change)) {
+  if (!has_only_live_rows(parse_partition(change), valid_until_)) {
     state_ = State::absent;
     return false;
   }

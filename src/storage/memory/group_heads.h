@@ -4,6 +4,9 @@
 
 namespace widecore::storage {
 
+// Such a change cannot make a row dead before `time`, after which a read would need later rows.
+bool has_only_live_rows(const PartitionView& change, WallSeconds time);
+
 // The *group heads* of a partition are the result of a grouped read of all of it, at a time
 // slightly in the future. Until then, any grouped read of the heads equals that of the partition: a
 // row that is live then is live earlier, and everything before it in its group is included. They
@@ -32,9 +35,6 @@ class GroupHeads {
   bool accept_heads(const ReadResult& heads);
   bool build_heads(const PackedPartition& partition, const ReadCommand& command, ReadResult& heads);
   bool merge_change(Bytes old_heads, Bytes change, ByteBuffer& scratch, ReadResult& heads);
-
-  // Tells whether the merge of valid heads with `change` serves the reads that they do.
-  bool can_merge_change(Bytes change) const;
 
   // Does the work of merge_change() in the contents of `partition`, if `change` is a single row.
   // Returns false, with nothing changed, if that is not possible.

@@ -1,6 +1,7 @@
 #include "storage/memory/row_cache.h"
 
 #include "base/assert.h"
+#include "model/merge.h"
 #include "runtime/scheduler.h"
 #include "storage/memory/compressed_partition.h"
 
@@ -24,13 +25,10 @@ constexpr size_t kMinCompressedSize = 384;
 // The entry, the key and the start of the contents.
 constexpr size_t kEntryPrefetchSize = 256;
 
-// The heads of a smaller partition save little beside the size of an entry.
+// A subset of a smaller partition saves little beside the size of an entry.
 constexpr size_t kMinDemotedSize = 1_KiB;
-// Demoted heads serve reads for this long. In a large cache an entry is read only a few times an
-// hour.
-constexpr WallSeconds kDemotionSeconds = 6 * 3600;
-constexpr uint8_t kHeadsSampleInterval = 16;
-constexpr float kMinSampledReadShare = 0.1;
+// A demotion with less than this DemotionPlanner::Step::weight does not wait for an eviction.
+constexpr float kMaxUnreadRowWeight = 0.01;
 
 void limit_block_count(const PackedPartition& partition) {
   while (partition.get_block_count() > kMaxBlockCount) {
@@ -112,17 +110,23 @@ void RowCache::prefetch_read(const ReadCommand& command, PrefetchStage stage) co
 
 bool RowCache::is_hit_expected(const ReadCommand& command) const {
   const Entry* entry = find_entry_by_hash(hash_key(command.key).hash);
-  return entry != nullptr &&
-         ((entry->get_blocks() == nullptr && !entry->is_demoted) ||
-          (GroupHeads::can_serve_slice(command.slice) && entry->heads.is_valid_for(command)));
+  if (entry == nullptr) return false;
+  if (entry->is_demoted()) return entry->subset.can_serve_read(command);
+  return entry->get_blocks() == nullptr ||
+         (GroupHeads::can_serve_slice(command.slice) && entry->heads.is_valid_for(command));
 }
 
 bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, ReadResult& result,
                               ByteBuffer* uncached_ranges) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return false;
-  if (entry->is_demoted) return read_demoted(*entry, command, result);
-  heads_estimator_.record_read(command);
+  planner_.record_read(command);
+  if (entry->is_demoted() && !entry->subset.can_serve_read(command)) {
+    // A miss is counted by its insertion.
+    if (!read_leading_rows(*entry, command, result)) return false;
+    policy_.record_read(*entry);
+    return true;
+  }
   policy_.record_read(*entry);
   if (entry->is_compressed()) {
     entry->prefetch_contents();
@@ -137,7 +141,7 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
     store_dense(entry, plain_contents_);
     return true;
   }
-  if (entry->is_unsplit() && should_split(*entry)) [[unlikely]] {
+  if (entry->is_unsplit() && !entry->is_demoted() && should_split(*entry)) [[unlikely]] {
     replace_entry(entry, PackedPartition::create<Entry>(key.key, entry->get_contents(),
                                                         get_source(key.hash)));
     update_size(*entry);
@@ -166,13 +170,14 @@ bool RowCache::read_partition(const HashedKey& key, const ReadCommand& command, 
   return false;
 }
 
-// A miss is counted by its insertion.
-bool RowCache::read_demoted(Entry& entry, const ReadCommand& command, ReadResult& result) {
-  if (!GroupHeads::can_serve_slice(command.slice) || !entry.heads.is_valid_for(command))
-    return false;
-  policy_.record_read(entry);
+bool RowCache::read_leading_rows(const Entry& entry, const ReadCommand& command,
+                                 ReadResult& result) {
+  const auto leading_read = entry.subset.make_leading_read(command, second_scratch_);
+  if (!leading_read) return false;
   entry.prefetch_contents();
-  select_from_contents(command, entry, result);
+  select_from_contents(*leading_read, entry, heads_);
+  if (heads_.has_more) return false;
+  select_from_partition(command, heads_.partition, result);
   return true;
 }
 
@@ -192,7 +197,7 @@ void RowCache::replace_entry(Entry*& entry, Entry* replacement) {
   if (replacement == nullptr) return;
   replacement->next_in_bucket = entry->next_in_bucket;
   replacement->heads = entry->heads;
-  replacement->is_demoted = entry->is_demoted;
+  replacement->subset = entry->subset;
   replacement->is_incompressible = entry->is_incompressible;
   replacement->lacks_dense_form = entry->lacks_dense_form;
   replacement->expensive_merge_count = entry->expensive_merge_count;
@@ -209,9 +214,22 @@ void RowCache::store_heads(Entry*& entry, bool are_valid) {
       entry, PackedPartition::replace_contents(*entry, heads_.partition, get_source(entry->hash)));
 }
 
-bool RowCache::can_demote(const Entry& entry) {
-  return !entry.is_demoted && entry.get_blocks() == nullptr &&
-         entry.get_contents().size() + entry.saved_bytes >= kMinDemotedSize;
+// The rows that a partition tombstone covers would count as live.
+bool RowCache::can_demote(Bytes partition) {
+  return partition.size() >= kMinDemotedSize && !parse_partition(partition).header.tombstone;
+}
+
+Bytes RowCache::omit_unread_rows(Entry& entry, Bytes partition) {
+  if (!can_demote(partition)) return partition;
+  const DemotionPlanner::Plan plan =
+      planner_.plan_demotions(entry.get_key().table_id, entry.subset, partition);
+  const DemotionPlanner::Step* step = plan.data();
+  while (step != &plan.back() && step->weight < kMaxUnreadRowWeight) ++step;
+  entry.weight = step->weight;
+  if (step == plan.data()) return partition;
+  entry.subset = step->subset;
+  entry.subset.select_rows(partition, subset_rows_);
+  return subset_rows_;
 }
 
 bool RowCache::admit_absent_partition(uint64_t hash) {
@@ -221,7 +239,7 @@ bool RowCache::admit_absent_partition(uint64_t hash) {
 
 RowCache::Entry*& RowCache::find_insertion_link(const HashedKey& key, uint8_t* read_count) {
   Entry*& link = find_link(key);
-  if (link == nullptr || !link->is_demoted) return link;
+  if (link == nullptr || !link->is_demoted()) return link;
   if (read_count != nullptr) *read_count = policy_.get_read_count(*link) + 1;
   remove_entry(*link);
   return find_link(key);
@@ -229,8 +247,9 @@ RowCache::Entry*& RowCache::find_insertion_link(const HashedKey& key, uint8_t* r
 
 void RowCache::add_entry(Entry*& link, Entry* entry, uint64_t hash, uint8_t min_read_count) {
   link = entry;
-  if (can_demote(*entry)) {
-    entry->weight = heads_estimator_.get_estimate(entry->get_key().table_id).get_remainder_weight();
+  if (entry->get_blocks() == nullptr && can_demote(entry->get_contents())) {
+    entry->weight =
+        planner_.plan_demotions(entry->get_key().table_id, {}, entry->get_contents())[0].weight;
   }
   entry->hash = hash;
   limit_block_count(*entry);
@@ -272,7 +291,7 @@ void RowCache::insert_block(const HashedKey& key, Bytes header, BlockView block,
 
 bool RowCache::should_load_heads(const HashedKey& key, const ReadCommand& command) {
   const Entry* entry = find_link(key);
-  return (entry != nullptr && !entry->is_demoted ? entry->heads : GroupHeads())
+  return (entry != nullptr && !entry->is_demoted() ? entry->heads : GroupHeads())
       .should_load(command);
 }
 
@@ -301,7 +320,7 @@ void RowCache::insert_heads(const HashedKey& key, const GroupHeads& heads, Bytes
 void RowCache::apply_change(const HashedKey& key, Bytes change) {
   Entry*& entry = find_link(key);
   if (entry == nullptr) return;
-  if (entry->is_demoted) return apply_change_to_demoted(entry, change);
+  if (entry->is_demoted()) return apply_change_to_demoted(entry, change);
   if (entry->is_merge_expensive(change) && ++entry->expensive_merge_count > kMaxExpensiveMergeCount)
       [[unlikely]] {
     return remove_entry(*entry);
@@ -320,10 +339,18 @@ void RowCache::apply_change(const HashedKey& key, Bytes change) {
 }
 
 void RowCache::apply_change_to_demoted(Entry*& entry, Bytes change) {
-  if (!entry->heads.merge_change(get_plain_contents(*entry), change, scratch_, heads_)) {
+  if (!entry->subset.can_merge_change(change)) {
+    planner_.record_invalidation(entry->get_key().table_id);
     return remove_entry(*entry);
   }
-  store_dense(entry, heads_.partition);
+  policy_.record_write(change.size());
+  if (entry->is_compressed() && try_add_pending_change(entry, change)) return enforce_capacity();
+  const Bytes versions[] = {get_plain_contents(*entry), change};
+  scratch_.clear();
+  merge_partitions(versions, scratch_);
+  plain_contents_.swap(scratch_);
+  store_dense(entry, plain_contents_);
+  if (entry->get_contents().size() > kMaxUnsplitSize) return remove_entry(*entry);
   enforce_capacity();
 }
 
@@ -391,24 +418,32 @@ Task<> RowCache::compress_partitions() {
 
 void RowCache::compress_entry(Entry*& entry) {
   entry->prefetch_contents();
-  const Bytes contents = entry->get_contents();
+  Bytes contents = entry->get_contents();
+  if (!entry->is_demoted()) contents = omit_unread_rows(*entry, contents);
   const bool is_cold = policy_.is_cold(*entry);
   if (CompressedPartition::compress_partition(
           contents, is_cold ? Codecs::dense_or_lz4 : Codecs::dense, scratch_, second_scratch_)) {
     return store_compressed(entry, contents.size() - scratch_.size());
   }
-  (is_cold ? entry->is_incompressible : entry->lacks_dense_form) = true;
+  entry->is_incompressible = is_cold;
+  entry->lacks_dense_form = true;
+  if (contents.size() != entry->get_contents().size()) store_plain(entry, contents);
 }
 
 void RowCache::store_dense(Entry*& entry, Bytes partition) {
-  const bool is_small = partition.size() <= kMaxUnsplitSize;
-  if (is_small && CompressedPartition::compress_partition(partition, Codecs::dense, scratch_,
-                                                          second_scratch_)) {
+  partition = omit_unread_rows(*entry, partition);
+  if (partition.size() <= kMaxUnsplitSize &&
+      CompressedPartition::compress_partition(partition, Codecs::dense, scratch_,
+                                              second_scratch_)) {
     return store_compressed(entry, partition.size() - scratch_.size());
   }
+  store_plain(entry, partition);
+}
+
+void RowCache::store_plain(Entry*& entry, Bytes partition) {
   const PartitionKey key = entry->get_key();
   const AllocationSource source = get_source(entry->hash);
-  replace_entry(entry, is_small || entry->is_demoted
+  replace_entry(entry, partition.size() <= kMaxUnsplitSize || entry->is_demoted()
                            ? PackedPartition::create<Entry>(key, partition, nullptr, source)
                            : PackedPartition::create<Entry>(key, partition, source));
   update_size(*entry);
@@ -450,7 +485,7 @@ void RowCache::decompress_entry(Entry*& entry) {
 
 const PackedPartition* RowCache::find_partition(const HashedKey& key) {
   Entry*& entry = find_link(key);
-  if (entry == nullptr || entry->is_demoted) return nullptr;
+  if (entry == nullptr || entry->is_demoted()) return nullptr;
   decompress_entry(entry);
   return entry;
 }
@@ -466,7 +501,7 @@ Task<> RowCache::remove_span(TokenSpan span) {
 
 Task<> RowCache::remove_dead_partitions(WallSeconds now) {
   co_await remove_entries([&](const Entry& entry) {
-    if (entry.get_blocks() != nullptr || entry.is_demoted) return true;
+    if (entry.get_blocks() != nullptr || entry.is_demoted()) return true;
     const PartitionView view = parse_partition(get_plain_contents(entry));
     for (EntryCursor cursor(view.entries); cursor.is_valid(); cursor.advance()) {
       if (cursor.is_row() && cursor.get_row().is_live(now)) return false;
@@ -538,34 +573,25 @@ void RowCache::evict_partition() {
 }
 
 RowCache::Entry* RowCache::try_demote_entry(const Entry& entry) {
-  if (!can_demote(entry)) return nullptr;
   const PartitionKey key = entry.get_key();
-  const HeadsEstimator::Estimate estimate = heads_estimator_.get_estimate(key.table_id);
-  const size_t size = entry.get_contents().size() + entry.saved_bytes;
-  const auto is_worth_keeping = [&](size_t heads_size) {
-    return estimate.favors_heads() && heads_size < size * estimate.read_share &&
-           policy_.should_readmit(entry, estimate.read_share, sizeof(Entry) + heads_size);
-  };
-  // Some heads are built only to keep the estimate current.
-  const bool is_sample = ++eviction_count_ % kHeadsSampleInterval == 0;
-  if (estimate.read_share < kMinSampledReadShare ||
-      !(is_sample || is_worth_keeping(size * estimate.size_share))) {
+  const RowSubset& current = entry.subset;
+  if (entry.get_blocks() != nullptr || planner_.needs_whole_partitions(key.table_id) ||
+      (current.group_depth == 1 && current.leading_row_count == 0)) {
     return nullptr;
   }
-  GroupHeads heads;
-  select_from_partition(
-      heads.start_build(
-          {.slice = {.group_component_count = estimate.group_component_count},
-           .now = estimate.now + std::min(kDemotionSeconds, UINT32_MAX - estimate.now)}),
-      get_plain_contents(entry), heads_);
-  if (is_sample) heads_estimator_.record_sizes(key.table_id, heads_.partition.size(), size);
-  if (!heads.accept_heads(heads_) || !is_worth_keeping(heads_.partition.size())) return nullptr;
-  auto* demoted =
-      PackedPartition::create<Entry>(key, heads_.partition, nullptr, get_source(entry.hash));
-  demoted->heads = heads;
-  demoted->is_demoted = true;
-  demoted->weight = estimate.read_share;
-  return demoted;
+  const Bytes partition = get_plain_contents(entry);
+  if (!can_demote(partition)) return nullptr;
+  const DemotionPlanner::Plan plan = planner_.plan_demotions(key.table_id, current, partition);
+  for (const DemotionPlanner::Step& step : std::span(plan).subspan(1)) {
+    if (!policy_.should_readmit(entry, step.weight, sizeof(Entry) + step.size_bytes)) continue;
+    step.subset.select_rows(partition, subset_rows_);
+    auto* demoted =
+        PackedPartition::create<Entry>(key, subset_rows_, nullptr, get_source(entry.hash));
+    demoted->subset = step.subset;
+    demoted->weight = step.weight;
+    return demoted;
+  }
+  return nullptr;
 }
 
 void RowCache::remove_entry(Entry& entry) {

@@ -9,7 +9,8 @@
 #include "model/mutation.h"
 #include "runtime/task.h"
 #include "storage/memory/cache_policy.h"
-#include "storage/memory/heads_estimator.h"
+#include "storage/memory/demotion_planner.h"
+#include "storage/memory/group_heads.h"
 #include "storage/sstable/token_span.h"
 
 namespace widecore::storage {
@@ -23,8 +24,8 @@ struct HashedKey {
 // Merged partitions, whole or in part, evicted by a CachePolicy. The caller inserts only current
 // data and applies every write, so a cached header or block always equals the merge of all
 // memtables and SSTables. An absent partition is cached, as an empty one, only if it is read
-// repeatedly. If grouped reads dominate a table, an evicted partition may be *demoted*: its group
-// heads stay. Ownership: one core. A returned pointer is valid until the next call that adds or
+// repeatedly. A full cache may *demote* a partition to the RowSubset that most reads of its table
+// need. Ownership: one core. A returned pointer is valid until the next call that adds or
 // changes data, or until the caller suspends.
 class RowCache {
  public:
@@ -125,13 +126,14 @@ class RowCache {
     Entry* next_in_bucket = nullptr;
     // If valid, they are the contents of a large partition.
     GroupHeads heads;
-    // The contents are only `heads`, possibly with later rows, and there are no blocks. Other reads
-    // miss, and their insertion replaces the entry.
-    bool is_demoted = false;
-    bool is_incompressible = false;
-    bool lacks_dense_form = false;      // LZ4 is tried once it is cold.
-    uint8_t expensive_merge_count = 0;  // Since the last read.
+    // If demoted, the contents have only these rows and later writes, and there are no blocks.
+    // Other reads miss, and their insertion replaces the entry.
+    [[no_unique_address]] RowSubset subset;
+    bool is_incompressible : 1 = false;
+    bool lacks_dense_form : 1 = false;      // LZ4 is tried once it is cold.
+    uint8_t expensive_merge_count : 6 = 0;  // Since the last read.
 
+    bool is_demoted() const { return !subset.is_whole_partition(); }
     bool is_compressed() const { return saved_bytes != 0; }
   };
 
@@ -159,6 +161,7 @@ class RowCache {
   // Makes `partition`, which is in neither scratch buffer, the contents of `entry`, in the dense
   // form if it has one.
   void store_dense(Entry*& entry, Bytes partition);
+  void store_plain(Entry*& entry, Bytes partition);
   // Returns false, with nothing changed, if the compressed `entry` should be decompressed instead.
   bool try_add_pending_change(Entry*& entry, Bytes change);
   // The result is in plain_contents_ if `entry` is compressed.
@@ -168,10 +171,15 @@ class RowCache {
   void decompress_entry(Entry*& entry);
   // Makes heads_ the contents of `entry` if `are_valid`, and otherwise just its header.
   void store_heads(Entry*& entry, bool are_valid);
-  bool read_demoted(Entry& entry, const ReadCommand& command, ReadResult& result);
+  // Serves a read that ends within the leading rows of the demoted `entry`, or returns false.
+  bool read_leading_rows(const Entry& entry, const ReadCommand& command, ReadResult& result);
   void apply_change_to_demoted(Entry*& entry, Bytes change);
-  static bool can_demote(const Entry& entry);
-  // Returns an entry with the heads of the evicted `entry`, or null if they are not worth keeping.
+  // Tells whether `partition`, the plain contents of an entry without blocks, may be demoted.
+  static bool can_demote(Bytes partition);
+  // Returns `partition`, the new plain contents of `entry`, without the rows that hardly any read
+  // needs, and updates the subset and the weight. The result may be in subset_rows_.
+  Bytes omit_unread_rows(Entry& entry, Bytes partition);
+  // Returns an entry with a subset of the evicted `entry`, or null if none is worth keeping.
   Entry* try_demote_entry(const Entry& entry);
   // Like find_link(), after the removal of a demoted entry, whose count goes to `*read_count`.
   Entry*& find_insertion_link(const HashedKey& key, uint8_t* read_count = nullptr);
@@ -191,14 +199,14 @@ class RowCache {
   SlabAllocator allocator_;
   std::vector<Entry*> buckets_;
   CachePolicy policy_;
-  HeadsEstimator heads_estimator_;
+  DemotionPlanner planner_{sizeof(Entry)};
   // The hashes of the absent partitions that were read last.
   std::array<uint32_t, 2048> absent_hash_suffixes_{};
   bool has_evicted_ = false;
-  uint8_t eviction_count_ = 0;  // It wraps.
   ByteBuffer scratch_;
   ByteBuffer second_scratch_;
   ByteBuffer plain_contents_;
+  ByteBuffer subset_rows_;
   ReadResult heads_;
 };
 

@@ -31,7 +31,10 @@ class CacheDemotionTest : public testing::Test {
     const ReadCommand command{.key = key.key, .slice = slice, .now = now};
     ReadResult actual;
     if (!cache_.read_partition(key, command, actual)) {
-      EXPECT_EQ(cache_.find_partition(key), nullptr);
+      if (const PackedPartition* cached = cache_.find_partition(key)) {
+        EXPECT_NE(cached->get_blocks(), nullptr) << "only a split partition can have a gap";
+        cache_.remove_partition(key);
+      }
       cache_.insert_partition(key, partitions_[index]);
       return false;
     }
@@ -72,6 +75,42 @@ TEST_F(CacheDemotionTest, FollowsTheShareOfGroupedReads) {
   EXPECT_LT(hit_share, 0.3);
 }
 
+// The whole partitions grow to twice the size of the cache.
+TEST_F(CacheDemotionTest, KeepsItsHitsWhileAppendsEnlargeThePartitions) {
+  constexpr size_t kReadPartitionCount = 150;
+  constexpr int kReadCount = 60'000;
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.add_machine({});
+  machine.start_process([]() -> Task<> { co_return; });
+  ByteBuffer ranges;
+  int hit_count = 0;
+  for (int count = 0; count < kReadCount && !HasFailure(); ++count) {
+    if (count % 200 == 0)
+      simulation.run_task(machine, [&] { return cache_.compress_partitions(); });
+    if (count % 4 == 0) {
+      write_partition(random_.draw_below(kReadPartitionCount),
+                      {{.position = make_row_position(random_.draw_below(kGroupCount), 100 + count),
+                        .liveness = {2 + count},
+                        .value = std::string(100, 'v')}});
+    }
+    const std::string group = make_group_prefix(random_.draw_below(kGroupCount));
+    ranges.clear();
+    append_range(ranges, {group, group + kAfterSuffix});
+    const Slice slices[] = {
+        {.group_component_count = 1}, {.ranges = ranges, .row_limit = 3}, {.row_limit = 8}};
+    hit_count += read_partition(random_.draw_below(kReadPartitionCount), slices[count % 3]) &&
+                 count >= kReadCount / 2;
+  }
+  EXPECT_GT(hit_count, kReadCount * 0.49);
+
+  // Reads that need omitted rows load them.
+  for (size_t index = 0; index < kReadPartitionCount; ++index) {
+    read_partition(index, {.ranges = ranges, .row_limit = 4});
+    read_partition(index, {.row_limit = 9});
+    read_partition(index, {});
+  }
+}
+
 TEST_F(CacheDemotionTest, GivesSameResultsAsWholePartitions) {
   Simulation simulation(1);
   SimulatedMachine& machine = simulation.add_machine({});
@@ -109,6 +148,47 @@ TEST_F(CacheDemotionTest, GivesSameResultsAsWholePartitions) {
     const HashedKey key = cache_.hash_key(make_key(key_bytes));
     demoted_hit_count += read_partition(index, slice, now - random_.draw_below(50)) &&
                          now % 4 == 0 && cache_.find_partition(key) == nullptr;
+  }
+  EXPECT_GT(demoted_hit_count, 2000);
+}
+
+TEST_F(CacheDemotionTest, GivesSameResultsForLimitedReadsUnderDeletions) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.add_machine({});
+  machine.start_process([]() -> Task<> { co_return; });
+  WorkloadGenerator generator(2);
+  ByteBuffer ranges;
+  size_t demoted_hit_count = 0;
+  for (WallSeconds now = 1000; now < 80'000 && !HasFailure(); ++now) {
+    if (now % 200 == 0) simulation.run_task(machine, [&] { return cache_.compress_partitions(); });
+    const size_t index = random_.draw_below(1 + random_.draw_below(kPartitionCount));
+    // Phases with only insertions and limited reads let the cache omit rows without an eviction.
+    const bool is_irregular = now / 10'000 % 2 == 1 && random_.draw_bool(0.1);
+    const uint8_t group = random_.draw_below(kGroupCount);
+    Change change{.position = make_row_position(group, random_.draw_below(3 * kGroupSize)),
+                  .liveness = {now - random_.draw_between(0, 900)},
+                  .value = std::to_string(now)};
+    if (is_irregular) {
+      change.kind =
+          random_.draw_bool(0.05) ? Change::Kind::partition_deletion : Change::Kind::row_deletion;
+    } else if (random_.draw_bool(0.1)) {
+      change.liveness.ttl_seconds = random_.draw_between(22'000, 30'000);
+      change.liveness.expiry = now + change.liveness.ttl_seconds;
+    }
+    if (random_.draw_bool(0.3)) write_partition(index, {change});
+    const std::string prefix = make_group_prefix(group);
+    ranges.clear();
+    append_range(ranges, {prefix, prefix + kAfterSuffix});
+    const auto row_limit = static_cast<uint32_t>(random_.draw_between(1, 4));
+    const Slice slices[] = {{.group_component_count = 1},
+                            {.ranges = ranges, .row_limit = row_limit},
+                            {.row_limit = 4 * row_limit}};
+    const Slice slice = is_irregular ? generator.draw_slice(kGroupCount, 2 * kGroupSize, ranges)
+                                     : slices[random_.draw_below(3)];
+    const std::string key_bytes = std::to_string(index);
+    demoted_hit_count += read_partition(index, slice, now) && slice.group_component_count == 0 &&
+                         now % 4 == 0 &&
+                         cache_.find_partition(cache_.hash_key(make_key(key_bytes))) == nullptr;
   }
   EXPECT_GT(demoted_hit_count, 2000);
 }
