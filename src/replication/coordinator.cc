@@ -111,7 +111,7 @@ struct Coordinator::Components {
   ReadRelay relay{directory, deliveries, local_replica, miss_queue, forwarder, reads};
   ScanCoordinator scans{local_replica, planner, read_rounds, relay};
 
-  LocalMultiReader local_multi_reader{rpc, directory,
+  LocalMultiReader local_multi_reader{directory,
                                       std::bind_front(&Coordinator::start_read, &coordinator)};
   MultiReadCoordinator multi_reads{options, cluster, directory, gate, selector, local_multi_reader,
                                    metrics};

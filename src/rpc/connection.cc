@@ -7,8 +7,6 @@
 namespace widecore::rpc {
 namespace {
 
-const bool kHold = getenv("WC_HOLD") != nullptr;
-const int kWavePercent = getenv("WC_WAVE") != nullptr ? atoi(getenv("WC_WAVE")) : 100;
 constexpr Duration kLivenessInterval = 250ms;
 
 // Calls are refused when responses have filled the send queue to this multiple of its limit. The
@@ -220,31 +218,10 @@ void Connection::dispatch_request(const Frame& frame) {
     if (sent_address_revision_ != context_.address_versions.get_revision() && is_call) [[unlikely]]
       send_address_versions();
     const size_t unsent_bytes = get_unsent_bytes();
-    is_answer_batched_ = false;
     handler(responder, frame.payload);
     // The caller has batched these calls already, so their answers gain nothing by waiting.
-    if (is_call && !is_answer_batched_ && get_unsent_bytes() != unsent_bytes) {
-      socket_.expedite_output();
-      if (kHold && !context_.has_urgent_reads())
-        peer_batch_deadline_ = get_cached_time() + get_read_send_interval() * 4 / 3;
-    }
+    if (is_call && get_unsent_bytes() != unsent_bytes) socket_.expedite_output();
   }
-}
-
-Duration Connection::get_read_send_interval() const {
-  const Duration interval = scale_batching_interval(context_.read_send_interval);
-  return context_.has_urgent_reads() ? interval * kWavePercent / 100 : interval;
-}
-
-MonotonicTime Connection::get_read_send_time() const {
-  if (is_output_held_) return {};
-  return std::max(socket_.get_last_send_time() + get_read_send_interval(), peer_batch_deadline_);
-}
-
-void Connection::batch_answer() {
-  if (!kHold || context_.has_urgent_reads()) return;
-  is_answer_batched_ = true;
-  expedite_output(get_read_send_time());
 }
 
 void Connection::complete_call(const Frame& frame) {

@@ -90,9 +90,10 @@ class Connection {
   }
   // When a frame for which a read waits is sent. Writes wait longer, so that they can share the
   // send of such a frame.
-  MonotonicTime get_read_send_time() const;
-  // Call from a handler: its answer leaves at get_read_send_time(), and not at once.
-  void batch_answer();
+  MonotonicTime get_read_send_time() const {
+    if (is_output_held_) return {};
+    return socket_.get_last_send_time() + scale_batching_interval(context_.read_send_interval);
+  }
 
   // Sends a ping, unless one is unanswered. Any input answers it.
   void send_ping();
@@ -126,7 +127,6 @@ class Connection {
   };
 
   ByteBuffer& get_output() { return is_output_held_ ? held_output_ : socket_.get_output(); }
-  Duration get_read_send_interval() const;
   void release_held_output();
   void release_deferred_frames();
   void adopt_socket(Socket socket);
@@ -154,9 +154,6 @@ class Connection {
   // Frames are held until the socket connects, and while the peer is silent. A thread's sockets
   // share kernel pages of 32 KiB, so each small frame that stays in a socket's queue would pin one.
   bool is_output_held_ = true;
-  bool is_answer_batched_ = false;  // Of the call that is being dispatched.
-  // The peer's next batch of calls is expected before this time, and its answers take reads along.
-  MonotonicTime peer_batch_deadline_;
   ByteBuffer held_output_;
   ByteBuffer deferred_output_;
   Timer deferral_timer_{[this] { release_deferred_frames(); }};

@@ -74,8 +74,6 @@ using ContactListener = std::function<void(const SocketAddress& address)>;
 struct Context {
   explicit Context(RpcOptions rpc_options) : options(std::move(rpc_options)) {}
 
-  bool has_urgent_reads() const { return get_cached_time() < urgent_reads_end_time; }
-
   const RpcOptions options;
   const Endpoint local_endpoint{options.address, get_core_id()};
   const uint64_t instance_id = get_random()();
@@ -89,7 +87,6 @@ struct Context {
   uint64_t last_connection_id = 0;
   int foreground_peer_count = 0;  // Those that have a connection.
   Duration read_send_interval{};
-  MonotonicTime urgent_reads_end_time;  // See RpcService::record_urgent_read().
   std::array<RawHandler, 256> handlers;
   ConnectionListener connection_listener;
   // Calls Peer::end_backoff() on each lane of an endpoint.

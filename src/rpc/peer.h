@@ -162,10 +162,6 @@ class Responder {
     }
   }
   void send_error(const Error& error) const;
-  // Call from the handler, after send_response(): the response may wait for the batching interval.
-  void batch_response() const {
-    if (Connection* connection = peer_->find_connection(connection_id_)) connection->batch_answer();
-  }
   // Sends the response that was just queued without waiting for the batching interval.
   void expedite_output() const {
     if (Connection* connection = peer_->find_connection(connection_id_))

@@ -106,8 +106,6 @@ class RpcService {
   Peer& get_peer(const Endpoint& endpoint, Lane lane);
   // Discards what is in transit to and from all cores of a node on one lane.
   void close_connections(const Endpoint& node, Lane lane);
-  // For the next milliseconds, the frames of reads wait less for others that can share their send.
-  void record_urgent_read() { context_.urgent_reads_end_time = get_cached_time() + 20ms; }
   // Each verb has at most one handler, for both calls and one-way messages.
   void register_raw_handler(Verb verb, RawHandler handler);
   // Returns the previous handler, so that a test can intercept a verb.

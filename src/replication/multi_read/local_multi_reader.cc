@@ -56,7 +56,6 @@ class KeyRecord final : public BatchedRead {
 }  // namespace
 
 Task<> LocalMultiReader::read_keys(MultiRead& read, std::span<const uint32_t> indexes) {
-  if (read.is_expedited) rpc_.record_urgent_read();
   absl::FixedArray<KeyRecord, 0> records(indexes.size());
   WaitGroup pending;
   for (size_t position = 0; position < indexes.size(); ++position) {

@@ -18,9 +18,8 @@ class LocalMultiReader {
   // Coordinator::start_read() of this core.
   using StartFunction = std::function<std::optional<Task<Result<ReadResult>>>(BatchedRead&)>;
 
-  LocalMultiReader(rpc::RpcService& rpc, const ReplicaDirectory& directory,
-                   StartFunction start_read)
-      : rpc_(rpc), directory_(directory), start_read_(std::move(start_read)) {}
+  LocalMultiReader(const ReplicaDirectory& directory, StartFunction start_read)
+      : directory_(directory), start_read_(std::move(start_read)) {}
 
   void connect_cores(std::vector<LocalMultiReader*> readers_by_core) {
     readers_by_core_ = std::move(readers_by_core);
@@ -34,7 +33,6 @@ class LocalMultiReader {
   Task<> read_keys(MultiRead& read, std::span<const uint32_t> indexes);
 
  private:
-  rpc::RpcService& rpc_;
   const ReplicaDirectory& directory_;
   StartFunction start_read_;
   std::vector<LocalMultiReader*> readers_by_core_;

@@ -65,10 +65,7 @@ void ReadHandler::handle_read(const rpc::Responder& responder, Bytes payload) {
     metrics_.replica_reads.increment();
     if (request.mode != ReadMode::after_sync && request.snapshot.id == 0 &&
         local_replica_.try_read_cached(request.command, cached_result_)) {
-      send_result(responder, request, cached_result_);
-      // Such reads pass a link in both directions, so answers at once would cause further ones.
-      if (request.mode == ReadMode::tracked_data) responder.batch_response();
-      return;
+      return send_result(responder, request, cached_result_);
     }
     if (request.mode == ReadMode::tracked_data &&
         local_replica_.get_score().get_miss_ramp().excludes_key(key.token, get_cached_time())) {
