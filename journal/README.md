@@ -14,6 +14,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [More partitions in the same row cache](design/cache-density.md)
 - [A dense form for cached partitions](design/dense-partitions.md)
 - [Caching only the rows that reads use](design/row-subsets.md)
+- [Giving resident memory to the row cache](design/resident-memory.md)
 - [Row cache: what to keep](design/cache-policy.md)
 - [Catch-up: log cursors against hint files](design/catch-up.md)
 - [Classic reads and internode connections](design/classic-reads.md)

@@ -31,6 +31,9 @@ constexpr double kLowDiskReadRate = 1000;
 constexpr double kBusyLoad = 0.6;
 // Under heap pressure the cache keeps this fraction of its share, for the hottest partitions.
 constexpr int64_t kMinCacheShareDivisor = 8;
+// In one interval the cache borrows at most this fraction more of the resident runs' share. Memory
+// that is spare only between two flushes would make it load partitions just to evict them.
+constexpr size_t kBorrowingStepDivisor = 64;
 constexpr Duration kHotKeySaveInterval = 2min;
 constexpr Duration kMaintenanceInterval = 1s;
 
@@ -285,14 +288,20 @@ Task<> Store::Components::run_write_loop() {
   }
 }
 
-// The cache gets what the indexes and unusually large memtables leave of its share, and what the
-// heap has left once the memtables have their usual size.
+// The cache gets what the indexes and unusually large memtables leave of its share, with what the
+// resident runs leave of theirs, but at most what the heap has left once the memtables have their
+// usual size.
 Task<> Store::Components::resize_cache() {
+  const size_t old_borrowed_bytes = tree->get_lent_resident_bytes();
+  const size_t borrowed_bytes =
+      std::min(tree->get_spare_resident_bytes(),
+               old_borrowed_bytes + budget.resident_run_bytes / kBorrowingStepDivisor);
+  tree->set_lent_resident_bytes(std::max(borrowed_bytes, old_borrowed_bytes));
   const int64_t memtable_excess = static_cast<int64_t>(memtables.get_memory_bytes()) -
                                   static_cast<int64_t>(budget.usual_memtable_bytes);
   const size_t taken_bytes = tree->get_index_bytes() + std::max<int64_t>(memtable_excess, 0);
-  const auto share = static_cast<int64_t>(budget.cache_and_index_bytes -
-                                          std::min(taken_bytes, budget.cache_and_index_bytes));
+  const size_t total_bytes = budget.cache_and_index_bytes + borrowed_bytes;
+  const auto share = static_cast<int64_t>(total_bytes - std::min(taken_bytes, total_bytes));
   const int64_t available = static_cast<int64_t>(cache.get_memory_bytes()) +
                             measure_cache_headroom() + std::min<int64_t>(memtable_excess, 0);
   cache.set_capacity(std::clamp(available, share / kMinCacheShareDivisor, share));
@@ -304,6 +313,7 @@ Task<> Store::Components::resize_cache() {
     }
     co_await yield_if_needed();
   }
+  tree->set_lent_resident_bytes(borrowed_bytes);
 }
 
 Task<> Store::Components::run_maintenance_loop() {

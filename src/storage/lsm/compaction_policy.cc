@@ -14,6 +14,9 @@ namespace {
 // share of the next flush. The rest is for the output of a tier merge.
 constexpr double kMaxStartResidentRatio = 0.89;
 constexpr double kFlushToBudgetRatio = 0.1;
+// It starts earlier, down to this fraction, if that writes no more than the compression of the
+// standby parts saves. The row cache gets the memory: journal/design/resident-memory.md.
+constexpr double kMinStartResidentRatio = 0.45;
 // Its urgency at a full budget, and at twice the budget or more. It stays below 1, at which the
 // merge after a change of roles would delay lookups more than the extra reads do.
 constexpr double kFullBudgetUrgency = 0.5;
@@ -26,8 +29,12 @@ constexpr uint64_t kMaxDataToUpperRatio = 256;
 // In a standby part, the base run has this many bytes for each byte of the upper runs, and so has
 // the middle run for the remaining ones. Each of the two merges writes a byte about 4 times.
 constexpr double kStandbySizeRatio = 6;
-// The same for a table with neither lookups nor a read part, such as one under a bulk load beside
-// the lookups of another. It has no middle run.
+// The rolling merge may spend what compression saves of this many bytes for each one flushed to a
+// standby part. All merges write about 9; the margin is for its steps, which free less than
+// assumed.
+constexpr double kCreditedStandbyAmplification = 6;
+// The size ratio of a table with neither lookups nor a read part, such as one under a bulk load
+// beside the lookups of another. It has no middle run.
 constexpr double kUnreadSizeRatio = 2;
 // The size of the upper runs gives a standby merge up to this urgency. After a bulk load, more
 // would delay the first lookups.
@@ -87,12 +94,33 @@ double get_standby_urgency(const TablePart& part, double size_ratio) {
               : normalize_value(size_ratio, 1 / kUnreadSizeRatio, 1));
 }
 
+// The base run may be older than the role, so this is the fraction for the newest run.
+double get_compression_saving(const TablePart& part) {
+  const Run& run = **std::ranges::max_element(part.runs, {}, &Run::id);
+  if (run.files.empty()) return 0;
+  const SSTableIndex& index = run.files.front().sstable->get_index();
+  return divide_sizes(index.saved_size, index.get_uncompressed_size());
+}
+
+// A pass of the rolling merge rewrites the read parts, and frees twice the size at which it starts.
+// Returns the start ratio at which it writes `added_amplification` more bytes for each flushed byte
+// than at expected_start_ratio.
+double lower_start_ratio(const CompactionBacklog& backlog, uint64_t budget_bytes,
+                         double added_amplification) {
+  const double amplification_at_full_budget =
+      divide_sizes(backlog.read_bytes, backlog.total_bytes) *
+      divide_sizes(backlog.read_bytes, 2 * budget_bytes);
+  if (added_amplification == 0 || amplification_at_full_budget == 0)
+    return backlog.expected_start_ratio;
+  return std::max(kMinStartResidentRatio, 1 / (1 / backlog.expected_start_ratio +
+                                               added_amplification / amplification_at_full_budget));
+}
+
 void plan_read_merge(const TablePartList& parts, bool is_observed, const CompactionBacklog& backlog,
                      std::vector<RollingMerge>& merges) {
   const double resident_ratio = is_observed ? backlog.observed_ratio : backlog.expected_ratio;
   const double start_ratio =
-      kMaxStartResidentRatio -
-      kFlushToBudgetRatio * divide_sizes(backlog.read_bytes, backlog.total_bytes);
+      is_observed ? backlog.observed_start_ratio : backlog.expected_start_ratio;
   if (resident_ratio < start_ratio) return;
   // The best part frees the most memory for each byte that is written.
   std::shared_ptr<const TablePart> best_part;
@@ -160,10 +188,15 @@ CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& 
   CompactionBacklog backlog;
   uint64_t observed_bytes = 0;
   uint64_t expected_bytes = 0;
+  double saved_standby_bytes = 0;
   for (const auto& part : parts) {
     backlog.total_bytes += part->get_size();
     backlog.max_run_count = std::max(backlog.max_run_count, part->runs.size());
-    if (part->role != ReadRole::read) continue;
+    if (part->role != ReadRole::read) {
+      if (part->is_observed)
+        saved_standby_bytes += get_compression_saving(*part) * part->get_size();
+      continue;
+    }
     backlog.read_bytes += part->get_size();
     uint64_t& resident_bytes = part->is_observed ? observed_bytes : expected_bytes;
     for (const auto& run : part->get_upper_runs()) resident_bytes += measure_resident_size(*run);
@@ -172,6 +205,12 @@ CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& 
       std::max(options.resident_budget_bytes, backlog.total_bytes / kMaxDataToUpperRatio);
   backlog.observed_ratio = divide_sizes(observed_bytes, budget);
   backlog.expected_ratio = divide_sizes(expected_bytes, budget);
+  backlog.expected_start_ratio =
+      kMaxStartResidentRatio -
+      kFlushToBudgetRatio * divide_sizes(backlog.read_bytes, backlog.total_bytes);
+  backlog.observed_start_ratio = lower_start_ratio(
+      backlog, budget,
+      kCreditedStandbyAmplification * saved_standby_bytes / (backlog.total_bytes + 1));
   return backlog;
 }
 

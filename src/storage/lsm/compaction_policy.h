@@ -19,6 +19,9 @@ struct CompactionBacklog {
   double observed_ratio = 0;
   // The same for the expected read parts.
   double expected_ratio = 0;
+  // The value of `observed_ratio` from which the rolling merge runs, and that of `expected_ratio`.
+  double observed_start_ratio = 0;
+  double expected_start_ratio = 0;
 
   double get_resident_ratio() const { return std::max(observed_ratio, expected_ratio); }
 };

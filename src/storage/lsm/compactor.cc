@@ -20,6 +20,8 @@ constexpr double kMaxPacedUrgency = 0.6;
 // The inputs of a step stay resident until it ends, so its resident output is at most this fraction
 // of the budget.
 constexpr uint64_t kBudgetToResidentFileRatio = 16;
+// This fraction of the budget is never lent: it is for the next flush and the output of a step.
+constexpr double kUnlentResidentFraction = 0.14;
 // The last file of each span is smaller than the files that it may recycle.
 constexpr double kMaxBaseSlackFraction = 0.125;
 constexpr Duration kGarbageEstimatePeriod = 5s;
@@ -103,8 +105,9 @@ Task<> Compactor::run_role_loop() {
 
 void Compactor::update_plan() {
   const TablePartList& parts = read_roles_.get_parts();
-  resident_set_.select_runs(parts);
   backlog_ = measure_backlog(parts, options_);
+  // What an earlier start of the rolling merge frees is for the row cache.
+  resident_set_.select_runs(parts, backlog_.observed_start_ratio / backlog_.expected_start_ratio);
   rolling_merges_ = plan_rolling_merges(parts, backlog_, options_);
   report_backlog();
   std::erase_if(cursors_, [&](const auto& entry) {
@@ -191,6 +194,18 @@ void Compactor::pace_merges(const std::map<TableId, Run>& flushed_runs) {
   const uint64_t step_bytes = std::max(flushed_bytes, get_target_file_size(backlog_, options_));
   tier_pacer_.record_flush(tier_bytes, step_bytes, last_flush_time_);
   standby_pacer_.record_flush(standby_bytes, step_bytes, last_flush_time_);
+}
+
+size_t Compactor::get_spare_resident_bytes() const {
+  const ResidentBudget& budget = context_.resident_budget;
+  const auto max_lent_bytes = static_cast<size_t>((1 - kUnlentResidentFraction) * budget.max_bytes);
+  const size_t needed_bytes = std::max(resident_set_.get_selected_bytes(), budget.used_bytes);
+  return max_lent_bytes - std::min(needed_bytes, max_lent_bytes);
+}
+
+void Compactor::set_lent_resident_bytes(size_t size_bytes) {
+  // Selected chunks may have found no capacity.
+  if (size_bytes < std::exchange(context_.resident_budget.lent_bytes, size_bytes)) wake_loop();
 }
 
 void Compactor::wake_loop() {
@@ -505,6 +520,11 @@ Task<Result<Token>> Compactor::run_step(Step step) {
                                      options_.min_file_size));
   }
   SSTableWriterOptions writer_options{.expected_size = file_size, .is_resident = step.is_resident};
+  // The output of a requested compaction has tokens of both roles.
+  const bool has_one_role =
+      step.kind != MergeKind::tier || step.included_spans.front() != TokenSpan();
+  writer_options.is_rarely_read =
+      has_one_role && read_roles_.is_rarely_read(step.table_id, step.span.first);
   if (is_base) writer_options.max_slack_fraction = kMaxBaseSlackFraction;
   Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, step.inputs,
                 step.span);

@@ -40,6 +40,9 @@ class Compactor {
   bool may_stay_resident(ReadRole role, uint64_t size_bytes) const {
     return resident_set_.has_capacity_for(role, size_bytes);
   }
+  // See LsmTree.
+  size_t get_spare_resident_bytes() const;
+  void set_lent_resident_bytes(size_t size_bytes);
   Task<> wait_for_capacity();
   Task<> wait_until_idle();
   // Call once. Until then nothing is purged.

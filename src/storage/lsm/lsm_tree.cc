@@ -87,6 +87,12 @@ void LsmTree::register_metrics() {
       [this] { return get_lag_ratio(compactor_->get_backlog(), options_); });
 }
 
+size_t LsmTree::get_spare_resident_bytes() const { return compactor_->get_spare_resident_bytes(); }
+
+void LsmTree::set_lent_resident_bytes(size_t size_bytes) {
+  compactor_->set_lent_resident_bytes(size_bytes);
+}
+
 bool LsmTree::has_compaction_backlog() const {
   return compactor_->get_backlog().get_resident_ratio() > 1;
 }

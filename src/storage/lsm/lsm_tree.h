@@ -41,6 +41,12 @@ class LsmTree {
   const TableMap& get_tables() const { return versions_.get_tables(); }
   // The memory of indexes and filters. Resident runs use up to resident_budget_bytes in addition.
   size_t get_index_bytes() const { return context_.index_bytes.get_value(); }
+  // The part of resident_budget_bytes that the runs need neither now nor for the next flush.
+  size_t get_spare_resident_bytes() const;
+  // Keeps resident runs from using `size_bytes` of their budget. Raise it only up to the spare
+  // bytes, and lower it only once that memory is free.
+  void set_lent_resident_bytes(size_t size_bytes);
+  size_t get_lent_resident_bytes() const { return context_.resident_budget.lent_bytes; }
   // True while a lookup needs several disk reads, until the rolling merge has caught up.
   bool has_compaction_backlog() const;
   // Call for each lookup in a snapshot. Compaction keeps the tokens with many at one disk read.

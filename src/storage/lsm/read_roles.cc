@@ -69,6 +69,14 @@ double ReadRoles::get_read_fraction(TableId table_id) const {
   return std::min(static_cast<double>(part.get_size()) / table->second.version->get_size(), 1.0);
 }
 
+bool ReadRoles::is_rarely_read(TableId table_id, Token token) const {
+  const auto table = tables_.find(table_id);
+  if (table == tables_.end() || !table->second.is_observed || table->second.read_spans.empty())
+    return false;
+  const TokenSpan* span = find_span_from(table->second.read_spans, token);
+  return span == nullptr || span->first > token;
+}
+
 bool ReadRoles::update_parts(const TableMap& tables) {
   bool has_changed = std::erase_if(tables_, [&](const auto& entry) {
                        const auto table = tables.find(entry.first);

@@ -27,6 +27,8 @@ class ReadRoles {
   SpanList get_read_spans(TableId table_id) const;
   // The fraction of the table's size that has the read role.
   double get_read_fraction(TableId table_id) const;
+  // Tells whether `token` has the standby role in a table whose lookups go to other tokens.
+  bool is_rarely_read(TableId table_id, Token token) const;
 
  private:
   struct TableState {

@@ -38,7 +38,7 @@ uint64_t measure_resident_size(const Run& run) {
   return size;
 }
 
-void ResidentSet::select_runs(const TablePartList& parts) {
+void ResidentSet::select_runs(const TablePartList& parts, double standby_budget_fraction) {
   std::vector<std::shared_ptr<SSTable>> previous;
   for (const auto& tracked : std::exchange(tracked_, {})) {
     if (auto sstable = tracked.lock()) {
@@ -49,9 +49,11 @@ void ResidentSet::select_runs(const TablePartList& parts) {
   select_role(parts, ReadRole::read, budget_.max_bytes);
   // With the factor 2, no standby chunk is loaded while the rolling merge frees and refills memory.
   const uint64_t read_bytes = selections_[std::to_underlying(ReadRole::read)].selected_bytes;
-  select_role(parts, ReadRole::standby,
-              static_cast<uint64_t>(
-                  std::max(kMaxStandbyFraction * budget_.max_bytes - 2.0 * read_bytes, 0.0)));
+  select_role(
+      parts, ReadRole::standby,
+      static_cast<uint64_t>(std::max(
+          kMaxStandbyFraction * standby_budget_fraction * budget_.max_bytes - 2.0 * read_bytes,
+          0.0)));
   for (const auto& sstable : previous) sstable->get_resident_copy().release_unselected_chunks();
 }
 
@@ -83,6 +85,13 @@ void ResidentSet::select_role(const TablePartList& parts, ReadRole role, uint64_
 
 bool ResidentSet::has_capacity_for(ReadRole role, uint64_t size_bytes) const {
   return size_bytes < selections_[std::to_underlying(role)].max_bytes;
+}
+
+uint64_t ResidentSet::get_selected_bytes() const {
+  uint64_t size_bytes = 0;
+  for (const Selection& selection : selections_)
+    size_bytes += std::min(selection.selected_bytes, selection.max_bytes);
+  return size_bytes;
 }
 
 Task<Result<bool>> ResidentSet::load_missing_chunk(ReadRole role) {

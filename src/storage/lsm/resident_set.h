@@ -18,10 +18,13 @@ class ResidentSet {
 
   // Makes the next select_runs() release the chunks of a new SSTable unless it selects them.
   void track_sstable(const std::shared_ptr<SSTable>& sstable) { tracked_.push_back(sstable); }
-  // Selects the chunks that should be resident, and releases all others.
-  void select_runs(const TablePartList& parts);
+  // Selects the chunks that should be resident, and releases all others. The standby parts get what
+  // the read parts leave of `standby_budget_fraction` of the budget.
+  void select_runs(const TablePartList& parts, double standby_budget_fraction);
   // Tells whether a new run of about `size_bytes` with `role` would be selected.
   bool has_capacity_for(ReadRole role, uint64_t size_bytes) const;
+  // The memory of the selected chunks, whether or not they are loaded.
+  uint64_t get_selected_bytes() const;
   // Reads one selected chunk of `role` that is not resident. Returns false if there is none, or no
   // capacity.
   Task<Result<bool>> load_missing_chunk(ReadRole role);

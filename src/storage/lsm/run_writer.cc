@@ -50,7 +50,9 @@ SSTableWriter& RunWriter::select_writer(const PartitionKey& key) {
     lane.output = std::make_unique<Output>(
         tree_.context_,
         SSTableWriterOptions{.expected_size = size,
-                             .is_resident = tree_.compactor_->may_stay_resident(role, size)},
+                             .is_resident = tree_.compactor_->may_stay_resident(role, size),
+                             .is_rarely_read = tree_.compactor_->get_read_roles().is_rarely_read(
+                                 key.table_id, key.token)},
         lane.spans);
   }
   current_writer_ = &lane.output->writer;

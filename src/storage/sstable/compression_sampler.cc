@@ -8,8 +8,8 @@ namespace widecore::storage {
 namespace {
 
 // The repeated positions and timestamps of incompressible values save up to a quarter, which does
-// not pay for the CPU time: journal/design/sstable-compression.md. A table that names a codec wants
-// less.
+// not pay for the CPU time: journal/design/sstable-compression.md. The smaller saving suffices if
+// the table names a codec, or if lookups rarely read the file.
 constexpr double kMinAutomaticSaving = 1.0 / 3;
 constexpr double kMinRequestedSaving = 1.0 / 8;
 
@@ -22,16 +22,17 @@ constexpr size_t kPauseGrowthFactor = 4;
 
 }  // namespace
 
-CompressionSampler::CompressionSampler(Compression compression)
-    : compression_(compression), next_pause_bytes_(kMinPauseBytes) {}
+CompressionSampler::CompressionSampler(Compression compression, bool is_rarely_read)
+    : compression_(compression),
+      min_saving_(compression == Compression::automatic && !is_rarely_read ? kMinAutomaticSaving
+                                                                           : kMinRequestedSaving),
+      next_pause_bytes_(kMinPauseBytes) {}
 
 void CompressionSampler::record_tried_block(size_t payload_size, size_t stored_size) {
   payload_bytes_ += payload_size;
   stored_bytes_ += stored_size;
   if (payload_bytes_ < kSampleBytes) return;
-  const double min_saving =
-      compression_ == Compression::automatic ? kMinAutomaticSaving : kMinRequestedSaving;
-  if (stored_bytes_ > (1 - min_saving) * payload_bytes_) {
+  if (stored_bytes_ > (1 - min_saving_) * payload_bytes_) {
     // A sample of large blocks is larger, and so is the pause after it.
     bytes_to_skip_ = next_pause_bytes_ * (payload_size / kSampleBytes + 1);
     next_pause_bytes_ = std::min(next_pause_bytes_ * kPauseGrowthFactor, kMaxPauseBytes);

@@ -10,7 +10,8 @@ namespace widecore::storage {
 // ones have saved enough, and otherwise a small sample at growing intervals.
 class CompressionSampler {
  public:
-  explicit CompressionSampler(Compression compression = Compression::none);
+  explicit CompressionSampler(Compression compression = Compression::none,
+                              bool is_rarely_read = false);
 
   bool should_try_block() const { return compression_ != Compression::none && bytes_to_skip_ == 0; }
   // The largest compressed form that is worth its decompression.
@@ -21,6 +22,7 @@ class CompressionSampler {
 
  private:
   Compression compression_;
+  double min_saving_;
   // Of the tried blocks since the last pause. Older ones count less.
   size_t payload_bytes_ = 0;
   size_t stored_bytes_ = 0;

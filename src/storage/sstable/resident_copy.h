@@ -14,8 +14,9 @@ inline constexpr size_t kChunkSize = 128_KiB - kDiskAlignment;
 struct ResidentBudget {
   size_t max_bytes = 0;
   size_t used_bytes = 0;
+  size_t lent_bytes = 0;  // The part of `max_bytes` that the row cache may occupy.
 
-  bool has_capacity(size_t size) const { return used_bytes + size <= max_bytes; }
+  bool has_capacity(size_t size) const { return used_bytes + lent_bytes + size <= max_bytes; }
 };
 
 // The chunks of one file that are also in memory. Reads copy from it, so a chunk can be released

@@ -231,7 +231,7 @@ void SSTableWriter::select_format(TableId table_id) {
   const SSTableFormat format = context_.get_format(table_id);
   index_.format_version = format.version;
   index_.compression = format.compression;
-  sampler_ = CompressionSampler(format.compression);
+  sampler_ = CompressionSampler(format.compression, options_.is_rarely_read);
 }
 
 void SSTableWriter::open_block(Token token, uint8_t flags, size_t first_size) {

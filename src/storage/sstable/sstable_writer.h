@@ -18,6 +18,8 @@ struct SSTableWriterOptions {
   // The SSTable is meant to stay in memory: it gets small blocks, and keeps its chunks while the
   // budget has capacity.
   bool is_resident = false;
+  // Lookups do not usually read it, so compression pays even if it saves little.
+  bool is_rarely_read = false;
   // A finished file is truncated if it exceeds its contents by more than this fraction.
   double max_slack_fraction = 1;
 };

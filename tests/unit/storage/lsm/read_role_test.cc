@@ -32,7 +32,19 @@ class ReadRoleTest : public LsmTest {
     range_count_ = range_count;
     user_count_ = data_bytes / (kRowsPerUser * kRowSize);
     ASSERT_OK(restart_tree());
-    ASSERT_OK(flush(make_user_batch(user_count_, kRowsPerUser)));
+    PartitionMap batch = make_user_batch(user_count_, kRowsPerUser);
+    for (auto& [key, partition] : batch) randomize_values(partition);
+    ASSERT_OK(flush(batch));
+  }
+
+  // Overwrites the first random_value_size_ bytes of each row's value.
+  void randomize_values(std::string& partition) {
+    for (EntryCursor row(parse_partition(partition).entries); row.is_valid(); row.advance()) {
+      Cell cell;
+      ASSERT_TRUE(row.get_row().get_cells().read_next(cell));
+      std::generate_n(partition.begin() + (cell.value.data() - partition.data()),
+                      random_value_size_, std::ref(value_random_));
+    }
   }
 
   OwnedKey draw_key(SixthMask mask) {
@@ -85,8 +97,10 @@ class ReadRoleTest : public LsmTest {
     PartitionMap batch;
     ++timestamp_;
     for (int row = 0; row < row_count; ++row) {
-      merge_into(batch, draw_key(kAllTokens),
-                 make_row(random_.draw_below(kRowsPerUser), 0, timestamp_));
+      const OwnedKey key = draw_key(kAllTokens);
+      std::string partition = make_row(random_.draw_below(kRowsPerUser), 0, timestamp_);
+      randomize_values(partition);
+      merge_into(batch, key, partition);
     }
     return batch;
   }
@@ -94,6 +108,8 @@ class ReadRoleTest : public LsmTest {
   double get_read_fraction() { return 1 - get_metric(kStandbyBytes) / get_metric(kDataBytes); }
 
   Random random_{1};
+  Random value_random_{2};
+  size_t random_value_size_ = 0;
   uint64_t user_count_ = 0;
   int range_count_ = 1;
   Timestamp timestamp_ = 1;
@@ -109,6 +125,37 @@ TEST_F(ReadRoleTest, ReadSpansKeepOneReadAndTheOthersAreRewrittenLess) {
   EXPECT_LT(cost.max_space_ratio, 1.2);
   EXPECT_LT(look_up_keys(kOfFailedPeer, 200), 3);
   ASSERT_OK(restart_tree());
+  EXPECT_OK(check_model());
+}
+
+TEST_F(ReadRoleTest, CompressionOfStandbySpansFreesResidentMemoryWithoutMoreWrites) {
+  struct Outcome {
+    double written_bytes = 0;
+    double spare_resident_bytes = 0;
+    double reads_per_lookup = 0;
+  };
+  // LZ4 saves about a quarter, which is too little for the files that lookups read.
+  random_value_size_ = 56;
+  Compression compression = Compression::none;
+  select_format_ = [&](TableId) { return SSTableFormat{3, compression}; };
+  load_table(48_MiB, 2_MiB, 3);
+  const auto measure_steady_state = [&] {
+    constexpr int kRoundCount = 80;
+    run_traffic(kPreferred, 0.6);
+    Outcome outcome{.written_bytes = -get_metric(kWrittenBytes) - get_metric(kFlushedBytes)};
+    for (int round = 0; round < kRoundCount; ++round) {
+      outcome.reads_per_lookup += run_traffic(kPreferred, 0.02).reads_per_lookup / kRoundCount;
+      outcome.spare_resident_bytes += 1.0 * tree_->get_spare_resident_bytes() / kRoundCount;
+    }
+    outcome.written_bytes += get_metric(kWrittenBytes) + get_metric(kFlushedBytes);
+    return outcome;
+  };
+  const Outcome uncompressed = measure_steady_state();
+  compression = Compression::automatic;
+  const Outcome compressed = measure_steady_state();
+  EXPECT_LT(compressed.written_bytes, uncompressed.written_bytes);
+  EXPECT_GT(compressed.spare_resident_bytes, uncompressed.spare_resident_bytes + 0.2 * 2_MiB);
+  EXPECT_LT(compressed.reads_per_lookup, 1.05);
   EXPECT_OK(check_model());
 }
 
