@@ -54,3 +54,9 @@ Peaks in MiB on one core of 512 MiB with a full cache; the limit is 570. Single 
 - The limit of a computed row alone left `max(v)` 500 times at 647: the accumulators copy their values before any row exists.
 - A gate that held a mutex during one storage read was replaced before it was measured. All other reads would have waited for that one,
   also after memory had become free.
+
+## The arena and the program
+
+The arena had the size of the budget and is resident from the start, so a node of 512 MiB peaked at 104% of it. From that size, the arena now has one segment of 32 MiB less,
+which the heap's target of 90% does not need. What a burst needs beyond it comes from the system, and is resident only as far as it is used. A development build on one core of 512 MiB,
+with a full cache and overloaded by `bid-lookup` for 80 s, peaked at 509 MiB (one run). In a smaller budget the same room would cost a tenth of the cache or more.
