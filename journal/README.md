@@ -15,6 +15,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [A dense form for cached partitions](design/dense-partitions.md)
 - [Caching only the rows that reads use](design/row-subsets.md)
 - [Giving resident memory to the row cache](design/resident-memory.md)
+- [Purging cached partitions in place](design/purging-cached-partitions.md)
 - [Row cache: what to keep](design/cache-policy.md)
 - [Catch-up: log cursors against hint files](design/catch-up.md)
 - [Classic reads and internode connections](design/classic-reads.md)

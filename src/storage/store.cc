@@ -603,9 +603,9 @@ void Store::set_purge_horizon(std::function<WallSeconds(TableId, Token)> get_hor
              return components->memtables.find_min_timestamp(key);
            },
        .notify_purge = [components] { components->read_path.record_removal(); },
-       .invalidate_partition =
-           [components](const PartitionKey& key) {
-             components->cache.remove_partition(components->cache.hash_key(key));
+       .handle_purged_partition =
+           [components](const PartitionKey& key, PurgeEnvironment::CopyPurger purge_copy) {
+             components->cache.rewrite_partition(components->cache.hash_key(key), purge_copy);
            }});
 }
 

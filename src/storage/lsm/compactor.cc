@@ -562,7 +562,7 @@ Task<Result<Token>> Compactor::run_step(Step step) {
     if (output.sstable) resident_set_.track_sstable(output.sstable);
     if (step.kind == MergeKind::rolling) version.compaction_cursor = next_cursor;
   }));
-  co_await purger.invalidate_purged_partitions();
+  co_await purger.report_purged_partitions();
   if (output.sstable) {
     written_bytes_[std::to_underlying(step.kind)]->increment(output.sstable->get_index().data_size);
   }

@@ -9,14 +9,19 @@ namespace widecore::storage {
 
 // What the owner of an LSM tree provides so that compaction may purge.
 struct PurgeEnvironment {
+  // Appends a copy of a whole partition, less what may be purged, to the buffer. Returns false if
+  // the copy cannot be made equal to the stored partition that way.
+  using CopyPurger = absl::FunctionRef<bool(Bytes, ByteBuffer&)>;
+
   // Returns the time before which tombstones and expired cells may be purged, or 0.
   std::function<WallSeconds(TableId, Token)> get_horizon;
   // Returns a lower bound of the timestamps in the key's unflushed data, or kMaxTimestamp.
   std::function<Timestamp(const PartitionKey&)> get_unflushed_min_timestamp;
   // Called when a version that lacks purged data is published, before any task can see it.
   std::function<void()> notify_purge;
-  // Called afterwards for each partition from which something was purged.
-  std::function<void(const PartitionKey&)> invalidate_partition;
+  // Called afterwards for each partition from which something was purged. The owner purges or
+  // discards its copy of it.
+  std::function<void(const PartitionKey&, CopyPurger)> handle_purged_partition;
 };
 
 // The purge rule, for one compaction step: an item may be purged if it is older than the horizon,
@@ -40,12 +45,13 @@ class Purger {
   // Tells whether the step should end, to bound the memory of the purged keys.
   bool is_full() const { return purged_keys_.size() >= kMaxPurgedKeysSize; }
   // Call directly after the step's commit.
-  Task<> invalidate_purged_partitions() const;
+  Task<> report_purged_partitions() const;
 
  private:
   static constexpr size_t kMaxPurgedKeysSize = 1_MiB;
 
-  Timestamp find_outside_min_timestamp() const;
+  Timestamp find_outside_min_timestamp(const PartitionKey& key) const;
+  bool purge_copy(const PartitionKey& key, PurgeBound bound, Bytes copy, ByteBuffer& output) const;
 
   const PurgeEnvironment* environment_;
   const VersionSet& versions_;
@@ -56,6 +62,8 @@ class Purger {
   const SSTable* first_input_ = nullptr;
   CleanupRule cleanup_rule_;
   bool is_key_recorded_ = false;
+  bool has_retained_item_ = false;  // Below the horizon, because of data outside the step.
+  // For each partition: its token, its key, its PurgeBound and has_retained_item_.
   ByteBuffer purged_keys_;
 };
 

@@ -494,6 +494,20 @@ void RowCache::remove_partition(const HashedKey& key) {
   if (Entry* entry = find_link(key)) remove_entry(*entry);
 }
 
+void RowCache::rewrite_partition(const HashedKey& key,
+                                 absl::FunctionRef<bool(Bytes, ByteBuffer&)> rewrite_contents) {
+  Entry*& entry = find_link(key);
+  if (entry == nullptr) return;
+  ByteBuffer contents;
+  if (entry->is_demoted() || entry->get_blocks() != nullptr ||
+      !rewrite_contents(get_plain_contents(*entry), contents)) {
+    return remove_entry(*entry);
+  }
+  if (entry->is_compressed()) return store_dense(entry, contents);
+  replace_entry(entry, PackedPartition::replace_contents(*entry, contents, get_source(key.hash)));
+  update_size(*entry);
+}
+
 Task<> RowCache::remove_span(TokenSpan span) {
   co_await remove_entries(
       [&](const Entry& entry) { return span.contains_token(entry.get_key().token); });

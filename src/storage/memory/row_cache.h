@@ -95,6 +95,10 @@ class RowCache {
   Task<> compress_partitions();
 
   void remove_partition(const HashedKey& key);
+  // If the whole partition is cached without blocks, `rewrite_contents` appends its new contents,
+  // which must be no larger, to the buffer. Otherwise, or if that returns false, it is removed.
+  void rewrite_partition(const HashedKey& key,
+                         absl::FunctionRef<bool(Bytes, ByteBuffer&)> rewrite_contents);
   // Removes the partitions of `span`, in all tables, that were cached at the call.
   Task<> remove_span(TokenSpan span);
   // Removes those that have no live row at `now`, and the large ones, for which that is unknown.

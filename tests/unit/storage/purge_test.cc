@@ -73,6 +73,49 @@ TEST_F(PurgeTest, PurgesOnlyBelowTheHorizonAlsoFromTheCache) {
   EXPECT_EQ(get_statistics().sstable_count, 0);
 }
 
+TEST_F(PurgeTest, PurgedPartitionStaysCached) {
+  write_rows(key_, 3, {1, kHorizon - 1, 10}, 0);
+  write_rows(key_, 3, {1, kHorizon, 10}, 1);
+  ASSERT_OK(flush_memtables());
+  write_rows(key_, 1, {2}, 2);
+  EXPECT_EQ(count_rows(key_), 7);
+  horizon_ = kHorizon;
+  compact_sstables();
+  const auto get_miss_count = [&] {
+    return run_task([] { return get_metric_value("widecore_cache_misses_total"); });
+  };
+  const double miss_count = get_miss_count();
+  EXPECT_EQ(count_rows(key_), 4);
+  EXPECT_EQ(get_miss_count(), miss_count);
+  EXPECT_EQ(read_stored(key_), read_stored(key_, true));
+}
+
+TEST_F(PurgeTest, CachedPartitionEqualsTheStoredOneAfterAWriteAtAnyPointOfItsPurge) {
+  std::set<size_t> row_counts;
+  for (Duration delay = 0us; delay < 20ms; delay += 50us) {
+    const std::string key_bytes = std::to_string(delay.count());
+    const PartitionKey key = make_key(key_bytes);
+    horizon_ = 0;
+    write_rows(key, 2, {5, kHorizon - 1, 10});
+    compact_sstables();
+    ASSERT_EQ(count_rows(key), 2);
+    horizon_ = kHorizon;
+    bool is_compacted = false;
+    machine_.spawn_task([&]() -> Task<> {
+      co_await sleep_for(8ms);
+      is_compacted = (co_await store_->compact_sstables()).has_value();
+    });
+    simulation_.run_for(delay);
+    write_rows(key, 1, {4});  // The expired row hides it until that is purged.
+    simulation_.run_for(100ms);
+    ASSERT_TRUE(is_compacted);
+    ASSERT_EQ(read_stored(key), read_stored(key, true)) << "delay " << delay.count();
+    row_counts.insert(count_rows(key));
+  }
+  // The write is an input of the purge, follows it, or blocks it from the memtable.
+  EXPECT_THAT(row_counts, testing::ElementsAre(0, 1, 2));
+}
+
 TEST_F(PurgeTest, KeepsATombstoneThatCoversUnflushedData) {
   delete_partition(key_, 5);
   ASSERT_OK(flush_memtables());
