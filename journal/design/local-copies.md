@@ -24,7 +24,31 @@ The slot count is the storage memory divided by 16 times a table's mean result s
 
 **A wrong first version** derived the slot count from the whole memory budget. `StockRoutingOverloadTest`, whose caches have a tenth of that, copied so many keys that its disk reads kept growing.
 
+## Copies that an outage leaves
+
+The vote alone was not enough. After a rolling restart, stock routing still made 0.27 disk reads per lookup. The probable cause is that the other replicas had loaded the restarted node's keys, and a stock driver's hits kept them cached.
+In the simulator, 15 s after a node had been frozen for 3 s, there were still 9% more disk reads than before.
+
+Once the cache holds a quarter of the storage memory, a key that has not won its slot therefore goes to the preferred replica without a look into the local cache. Its copy gets no hits, and is evicted.
+The disk reads in that simulation then returned to their earlier level. Counting only one in eight hits of a copy was rejected on paper: a new copy would need several loads before the cache admitted it.
+
+## Results
+
+All are single runs, as disk reads per lookup.
+
+| Machine and state | Sample of 1 in 32 | Vote | C++ client |
+|---|---|---|---|
+| Busy machine, 6 nodes, copies of one data set, 40 s of warm-up | 0.45 | 0.29 | |
+| Benchmark machine, 12 nodes, after a rolling restart, without the bypass | 0.30 | 0.27 | |
+| The same machine, consecutive runs on other data | | 0.25 | 0.23 |
+
+The first run with the sample also had errors and many late reads, which adds disk reads. In the second row, 25,000 operations/s per core had 11.6% late reads with the sample and 3.6% with the vote, so **both failed**.
+The bypass was not measured on real processes.
+
+The fetch itself now needs one coroutine instead of five. A profile had put those frames at about 0.35 us per operation; the gain was not timed by itself.
+
 ## Costs
 
+- In a large cache, a key that shares its slot with a more frequent one is always fetched, and so is an absent key, which the local filters could have answered.
 - A working set that would fit into the caches three times, but is read uniformly, may get few copies, so its reads keep their fetch.
 - The mean result size understates a table whose queries return small slices of large partitions. It then gets more copies than pay.

@@ -57,7 +57,7 @@ In a separate series on 6 x 2, one client request for each key took 4.4 to 4.7 m
 
 - **Grouping alone gains almost nothing.** It halves the messages, but single requests to one peer already shared a send. The gain comes from the cover, which involves fewer nodes.
   The variant with preferred replicas is one line in `list_candidates`, and was not kept.
-- The cover costs cache memory: it sends keys to replicas that do not prefer them, which then load one miss in 32. While they warmed up, 19 to 24 keys of a bid took a remote
+- The cover costs cache memory: it sends keys to replicas that do not prefer them, which then loaded one miss in 32. While they warmed up, 19 to 24 keys of a bid took a remote
   tracked read, against 14 to 16 with single routing. A table that is much larger than the caches was not measured.
 - A cut result understates the size of its partition. With a reservation from that size, the second read was discarded too, so a second wave allows the whole byte limit.
 - A partial result needs the receiver of a part to give up a round trip before the deadline. A strict query does not, since it would then fail early.
@@ -66,6 +66,20 @@ In a separate series on 6 x 2, one client request for each key took 4.4 to 4.7 m
 
 - Checks are most of the remaining messages: on 40 nodes about 100 of 130. `ReadBatcher` shares a check among keys with the same replicas, and always asks the next node id, so
   a node's keys involve three or four checkers. A second cover, of checkers, would reduce that.
-- With 128 MiB per core, 1,000 keys took about ten waves, because each key reserves at least 16 KiB.
-- The deadline counts from the start of execution, after admission.
 - The keys for another core bypass the limit on single reads that wait for one slow core. Admission and the reservations of waves bound them.
+
+## Latency of a bid
+
+A bid waited for the send interval three times in a row: for its part, for the check, and for the part's response. A wave of at least 16 keys now sends its parts and their responses at once.
+One run of 8 s each on the benchmark machine, with 12 nodes x 1 core and 500,000 candidates. The change also included [local copies](local-copies.md) and [expedited second rounds](socket-batching.md#second-rounds).
+
+| Bids/s per core | p99 before, ms | After |
+|---|---|---|
+| 500 | 1.47 | 1.08 |
+| 1,000 | 1.74 | 1.83, while `perf` was recording |
+
+The cores were a third busy at 1,000, where the interval is short, so these runs show no gain at that rate.
+
+- **Reservations split waves.** Each key reserved at least 16 KiB, so by calculation a core with 512 MiB read only eight concurrent bids in one wave each. After a stall, the others took several waves in sequence.
+  A key now reserves 2 KiB and eight times its table's recent results, up to that size, which allows about 40. The effect on latency was not measured.
+- **The deadline** of a lookup with `USING TIMEOUT` now counts from its arrival, and also ends its waits for new metadata. Default timeouts still start after admission: otherwise every read that a pause had queued would fail.

@@ -190,3 +190,43 @@ requests, and cost 0.5 us per request. Profiles of the server gave 0.5 to 0.9 us
   a blocked send or a new receive would retry and then block a kernel worker. The timestamp would have to be removed before each, and can arrive late. That is too fragile for 2%.
 - **Receiving only after the response** would delay a fifth of the reads by a whole read's latency. Rejected on paper.
 - [Datagrams](datagram-lookups.md) have no acknowledgements, so the C++ client avoids most of this cost.
+
+## A second check in each interval
+
+The TCP counters of saturated cores showed about 2,000 sends a second on each end of a link, where the interval allows 1,300. At the end of a loop iteration, a check batch closed before the reads that had arrived in that
+iteration were planned. They opened a new batch, which computed its send time from the previous send, because the pending one had not started yet. It was due at once, and left in the next iteration.
+
+The closing batch now waits for those reads, in a second pass over the tasks that end an iteration. These are the internode frames of one simulated core in 500 ms, nearly all of them checks and their answers:
+
+| Lookups/s on three cores | 50,000 | 70,000 | 90,000 | 110,000 | 130,000 |
+|---|---|---|---|---|---|
+| Before | 4,684 | 4,049 | 3,737 | 3,463 | 3,253 |
+| After | 4,261 | 3,483 | 2,970 | 2,560 | 2,045 |
+
+The longest latency did not rise at any of these rates. By calculation, the change saves up to 0.1 sends and 0.8 us per operation at the fleet's peak. **That was not confirmed on real processes:** both runs of the change alone
+on the benchmark machine had over 1% steal time.
+
+## Links that carry reads in both directions
+
+With stock routing, each link carries fetches from the preferred replica both ways. An answer from memory leaves at once and takes the waiting requests along, whose answers do the same. An interval thus has
+three or more sends on a link instead of two: 2,600 a second on each end at 26,000 operations/s per core.
+
+Commit 7696209d lets the answers to fetches wait for the interval, so that only the check and its answer cause a send, and a48e3d74 removes that again. One run each on the benchmark machine,
+before the correction of the previous section, without and with it:
+
+| Operations/s per core | CPU per operation, us | Sends per operation | Late reads, % |
+|---|---|---|---|
+| 22,000 | 39.6, 37.2 | 1.45, 1.39 | 2.9, 4.3 |
+| 26,000 | 35.1, 33.4 | | 17, 14 |
+
+It saves 5% of the CPU time, but half of the fetches then take up to two intervals, and the tail was no better.
+
+## Second rounds
+
+A read that overlaps a write waited for the interval in its check, its digest round and the round that follows the sync. Up to 500 such rounds a second now have sends of their own, which is at most 1% of a core.
+Beyond that, as while a replica catches up, they are batched as before. This was timed only together with the [parts of large waves](multi-partition-reads.md#latency-of-a-bid).
+
+## What a profile still shows
+
+Outside the storage engine, no source line of the process has more than 0.06 us per operation, and no function more than 0.5 us. The receive buffers were 16 KiB apart, so their first lines competed for a few cache sets; they are now staggered,
+for an estimated 0.1 us that was not timed. Reusing the buffer that was freed last was rejected on paper: it rewrites descriptors that a kernel worker may already have taken.
