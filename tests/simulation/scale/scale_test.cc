@@ -5,12 +5,14 @@
 #include <cmath>
 #include <cstdlib>
 #include <deque>
+#include <numeric>
 
 #include "client/session.h"
 #include "cluster/cluster_service.h"
 #include "convergence/recovery/recovery_service.h"
 #include "runtime/metrics.h"
 #include "server/node.h"
+#include "storage/store.h"
 #include "support/coroutine_test.h"
 
 namespace widecore {
@@ -61,6 +63,7 @@ class ScaleTest : public testing::Test {
     server::Configuration configuration;
     configuration.data_directory = "/data";
     configuration.seeds = seeds_;
+    configuration.purge_margin_s = purge_margin_;
     configuration.rack = fmt::format("rack{}", index % kRackCount);
     configuration.listen_address = member.machine->get_address();
     member.node = nullptr;
@@ -187,7 +190,7 @@ class ScaleTest : public testing::Test {
     const std::vector<double> idle_counts = read_metric_of_all_nodes("widecore_rpc_connections");
     double added_count = 0;
     double max_count = 0;
-    for (Duration elapsed{}; elapsed < server::Configuration().purge_margin_s; elapsed += 30s) {
+    for (Duration elapsed{}; elapsed < purge_margin_; elapsed += 30s) {
       simulation_.run_for(30s);
       const std::vector<double> counts = read_metric_of_all_nodes("widecore_rpc_connections");
       for (size_t index = 0; index < counts.size(); ++index) {
@@ -217,6 +220,7 @@ class ScaleTest : public testing::Test {
   std::vector<std::string> seeds_;
   client::Session* session_ = nullptr;  // Abandoned with its simulated process.
   int64_t row_count_ = 0;
+  std::chrono::seconds purge_margin_ = server::Configuration().purge_margin_s;
 };
 
 TEST_F(ScaleTest, FormsServesAndSurvivesTheRestartOfARack) {
@@ -270,6 +274,33 @@ TEST_F(ScaleTest, PurgeRoundsDoNotConnectTheLeaderToAllNodes) {
   while (members_.size() < 120) add_member();
   ASSERT_NO_FATAL_FAILURE(form_cluster_with_table());
   check_periodic_connections();
+}
+
+// Only three nodes have the tombstone of each table, and the leader calls few nodes itself.
+TEST_F(ScaleTest, OnePollRaisesTheFloorsThatAnyNodeNeeds) {
+  constexpr int kTableCount = 8;
+  purge_margin_ = 10s;
+  ASSERT_NO_FATAL_FAILURE(form_cluster_with_table());
+  for (int index = 0; index < kTableCount; ++index) {
+    execute_statement(
+        fmt::format("CREATE TABLE ks.t{} (k bigint PRIMARY KEY) WITH gc_grace_seconds = 0 AND "
+                    "max_write_age_seconds = 0",
+                    index));
+    execute_statement(fmt::format("DELETE FROM ks.t{0} WHERE k = {0}", index));
+  }
+  // A floor is needed once the purge horizon has passed a flushed tombstone.
+  simulation_.run_for(4 * purge_margin_);
+  const auto count_raises = [&] {
+    const auto counts = read_metric_of_all_nodes("widecore_purge_floor_raises_total");
+    return std::accumulate(counts.begin(), counts.end(), 0.0);
+  };
+  ASSERT_EQ(count_raises(), 0);
+  for (const Member& member : members_) {
+    member.machine->spawn_task(
+        [&member]() -> Task<> { EXPECT_OK(co_await member.services->store->flush_memtables()); });
+  }
+  simulation_.run_for(purge_margin_ + 2s);
+  EXPECT_EQ(count_raises(), kTableCount);
 }
 
 // Each node reads all buckets of a batch log in its purge rounds.
