@@ -18,6 +18,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Purging cached partitions in place](design/purging-cached-partitions.md)
 - [Row cache: what to keep](design/cache-policy.md)
 - [Catch-up: log cursors against hint files](design/catch-up.md)
+- [Counters](design/counters.md)
 - [Classic reads and internode connections](design/classic-reads.md)
 - [Client connections and admission](design/client-connections.md)
 - [Clock steps and paused nodes](design/clock-steps.md)

@@ -50,6 +50,7 @@ COMPONENT_ORDERS = {
         "write",
         "read",
         "multi_read",
+        "counters",
         "catch_up",
         "forwarding_handler",
         "preferred_spans",

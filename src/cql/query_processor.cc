@@ -68,6 +68,7 @@ OperationKind get_operation_kind(const StatementPlan& plan) {
   if (std::holds_alternative<ModificationPlan>(plan.body)) return OperationKind::write;
   const auto* batch = std::get_if<BatchPlan>(&plan.body);
   if (batch == nullptr) return OperationKind::other;
+  if (batch->is_counter) return OperationKind::counter_write;
   return batch->is_logged ? OperationKind::logged_batch : OperationKind::unlogged_batch;
 }
 
@@ -354,12 +355,10 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   begin_response(response, request.consistency,
                  has_entries ? request.entries[0].statement : Bytes(),
                  has_entries && request.entries[0].is_prepared);
-  if (request.type == protocol::BatchType::counter) {
-    co_return make_invalid_error("counters are not supported, so neither is a COUNTER BATCH");
-  }
-  response.error_context.operation = request.type == protocol::BatchType::logged
-                                         ? OperationKind::logged_batch
-                                         : OperationKind::unlogged_batch;
+  response.error_context.operation =
+      request.type == protocol::BatchType::logged    ? OperationKind::logged_batch
+      : request.type == protocol::BatchType::counter ? OperationKind::counter_write
+                                                     : OperationKind::unlogged_batch;
   const std::string keyspace(request.keyspace.value_or(session.keyspace));
   std::vector<StatementPointer> statements(request.entries.size());
   for (size_t index = 0; index < request.entries.size(); ++index) {

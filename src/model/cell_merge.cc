@@ -4,6 +4,7 @@
 #include <tuple>
 #include <vector>
 
+#include "model/counter_cells.h"
 #include "model/list_assignment.h"
 
 namespace widecore {
@@ -51,6 +52,7 @@ std::span<Cell> reconcile_cells(std::span<Cell> cells, Tombstone covering_tombst
   size_t kept_count = 0;
   Cell previous;
   const Cell* assignment_marker = nullptr;
+  const Cell* counter_base = nullptr;
   Timestamp covered_timestamp = kMissingTimestamp;
   for (size_t index = 0; index < cells.size(); ++index) {
     const Cell cell = cells[index];
@@ -62,8 +64,12 @@ std::span<Cell> reconcile_cells(std::span<Cell> cells, Tombstone covering_tombst
     previous = cell;
     if (cell.liveness.timestamp <= covered_timestamp) continue;
     if (cell.is_deleted && cell.path.empty()) covered_timestamp = cell.liveness.timestamp;
-    if (assignment_marker != nullptr && is_losing_assignment(cell, *assignment_marker)) continue;
-    if (is_assignment_marker(cell)) assignment_marker = &cells[kept_count];
+    if (!cell.path.empty()) {
+      if (assignment_marker != nullptr && is_losing_assignment(cell, *assignment_marker)) continue;
+      if (counter_base != nullptr && is_replaced_by_base(cell, *counter_base)) continue;
+      if (is_assignment_marker(cell)) assignment_marker = &cells[kept_count];
+      if (is_counter_base(cell)) counter_base = &cells[kept_count];
+    }
     cells[kept_count++] = cell;
   }
   return cells.first(kept_count);

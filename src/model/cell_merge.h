@@ -12,7 +12,8 @@ namespace widecore {
 bool is_newer(const Liveness& left, const Liveness& right);
 
 // Sorts `cells`, keeps the winner of each (column_id, path), and removes what `covering_tombstone`
-// or a collection tombstone covers. Returns the remaining cells, a prefix of `cells`.
+// or a collection tombstone covers, and the shards that a counter's base replaces. Returns the
+// remaining cells, a prefix of `cells`.
 std::span<Cell> reconcile_cells(std::span<Cell> cells, Tombstone covering_tombstone);
 
 }  // namespace widecore

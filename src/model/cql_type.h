@@ -16,7 +16,7 @@ enum class TypeKind : uint8_t {
   bigint = 0x02,
   blob = 0x03,
   boolean = 0x04,
-  counter = 0x05,  // Parsed so that it can be refused by name; no schema contains it.
+  counter = 0x05,  // Only as the type of a column; see model/counter_cells.h.
   decimal = 0x06,
   float64 = 0x07,
   float32 = 0x08,

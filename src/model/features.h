@@ -31,6 +31,7 @@ enum class Feature : uint8_t {
   legacy_key_migration = 5,
   grouped_tokens = 5,
   aliases = 5,
+  counters = 5,
 };
 
 inline constexpr uint16_t kLatestFeatureLevel = 5;

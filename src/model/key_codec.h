@@ -35,6 +35,7 @@ constexpr KeyOrder get_key_order(TypeKind kind) {
     case TypeKind::smallint:
     case TypeKind::int32:
     case TypeKind::bigint:
+    case TypeKind::counter:
     case TypeKind::timestamp:
       return KeyOrder::signed_integer;
     default:

@@ -36,8 +36,8 @@ class TypeResolver {
                         "a type exceeds the limit of {} nesting levels or of {} nested types",
                         kMaxTypeDepth, kMaxTypeNodeCount);
     }
-    if (type.kind == TypeKind::counter) {
-      return make_error(ErrorCode::invalid_argument, "widecore does not support counters");
+    if (type.kind == TypeKind::counter && depth > 1) {
+      return make_error(ErrorCode::invalid_argument, "counters cannot be nested in another type");
     }
     if (type.is_native()) return CqlType{type.kind};
     if (type.kind == TypeKind::vector) return resolve_vector_type(type);

@@ -156,7 +156,8 @@ inline constexpr std::string_view kBatchLogTableName = "widecore_batch_log";
 bool is_system_keyspace(std::string_view keyspace);
 
 // Returns `type` with the fields of the user types that it names, and with is_frozen propagated.
-// Errors: invalid_argument: an unknown user type or one of another keyspace; a counter; a nested
+// Errors: invalid_argument: an unknown user type or one of another keyspace; a nested counter; a
+// nested
 //         collection or user type that must be frozen; a duration as a set element or map key; a
 //         type that is too deep or too large.
 Result<CqlType> resolve_type(const KeyspaceSchema& keyspace, const CqlType& type);

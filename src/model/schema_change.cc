@@ -50,6 +50,10 @@ Result<void> add_field(const KeyspaceSchema& keyspace, CqlType& type,
                        const ColumnDefinition& field) {
   RETURN_IF_ERROR(check_new_field_name(type, field.name));
   ASSIGN_OR_RETURN(CqlType field_type, resolve_type(keyspace, field.type));
+  if (field_type.kind == TypeKind::counter) {
+    return make_error(ErrorCode::invalid_argument, "field {} of a user type cannot be a counter",
+                      field.name);
+  }
   if (uses_type(field_type, type.name)) {
     return make_error(ErrorCode::invalid_argument, "field {} would make type {}.{} contain itself",
                       field.name, type.keyspace, type.name);
@@ -101,6 +105,10 @@ class SchemaEditor {
     RETURN_IF_ERROR(check_table_name_is_free("table", change.target.name));
     RETURN_IF_ERROR(check_option_support(change.options));
     ASSIGN_OR_RETURN(TableSchema table, define_table(*keyspace_, change));
+    if (is_counter_table(table) && !is_feature_enabled(schema_, Feature::counters)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "counters need all nodes to run release 0.4.0 or later");
+    }
     table.table_id = schema_.next_table_id++;
     table.uuid = schema_.version;
     if (is_feature_enabled(schema_, Feature::legacy_key_migration)) {

@@ -110,6 +110,29 @@ Result<void> validate_column(const TableSchema& table, const ColumnSchema& colum
   return {};
 }
 
+// Whether a table has counters never changes.
+Result<void> validate_counter_rules(const TableSchema& table, bool has_counters) {
+  for (const ColumnSchema& column : table.columns) {
+    const bool is_counter = column.type.kind == TypeKind::counter;
+    if (column.is_primary_key() && is_counter) {
+      return make_table_error(table, "PRIMARY KEY column {} cannot be a counter", column.name);
+    }
+    if (!column.is_primary_key() && is_counter != has_counters) {
+      return make_table_error(table,
+                              "column {} of type {} cannot be in a table that was created {} "
+                              "counters",
+                              column.name, format_type(column.type),
+                              has_counters ? "with" : "without");
+    }
+  }
+  if (!has_counters) return {};
+  if (!is_counter_table(table)) return make_table_error(table, "cannot drop the last counter");
+  if (table.options.default_ttl_seconds != 0) {
+    return make_table_error(table, "counters do not expire, so default_time_to_live must be 0");
+  }
+  return {};
+}
+
 void arrange_columns(TableSchema& table) {
   std::ranges::sort(table.columns, {}, [](const ColumnSchema& column) {
     return std::tie(column.kind, column.key_index, column.name);
@@ -124,6 +147,12 @@ void arrange_columns(TableSchema& table) {
 
 }  // namespace
 
+bool is_counter_table(const TableSchema& table) {
+  return std::ranges::any_of(table.columns, [](const ColumnSchema& column) {
+    return column.type.kind == TypeKind::counter;
+  });
+}
+
 Result<TableSchema> define_table(const KeyspaceSchema& keyspace, const CreateTable& change) {
   TableSchema table{.keyspace = keyspace.name, .name = change.target.name};
   if (change.partition_key.empty()) return make_table_error(table, "there is no PRIMARY KEY");
@@ -133,6 +162,7 @@ Result<TableSchema> define_table(const KeyspaceSchema& keyspace, const CreateTab
   RETURN_IF_ERROR(define_clustering_order(table, change));
   RETURN_IF_ERROR(apply_table_options(table.options, change.options));
   arrange_columns(table);
+  RETURN_IF_ERROR(validate_counter_rules(table, is_counter_table(table)));
   // Cells are stored in id order, so a read of these columns visits them in the order of SELECT *.
   ColumnId id = 0;
   for (ColumnSchema& column : table.columns) column.id = id++;
@@ -144,6 +174,7 @@ Result<TableSchema> alter_table(const KeyspaceSchema& keyspace, TableSchema tabl
   const auto is_skipped = [&](std::string_view name, bool must_exist) {
     return change.is_conditional && (table.find_column(name) != nullptr) != must_exist;
   };
+  const bool has_counters = is_counter_table(table);
   for (const ColumnDefinition& column : change.added_columns) {
     if (!is_skipped(column.name, false)) RETURN_IF_ERROR(add_column(table, column));
   }
@@ -155,6 +186,7 @@ Result<TableSchema> alter_table(const KeyspaceSchema& keyspace, TableSchema tabl
   }
   RETURN_IF_ERROR(apply_table_options(table.options, change.options));
   arrange_columns(table);
+  RETURN_IF_ERROR(validate_counter_rules(table, has_counters));
   return refresh_column_types(keyspace, std::move(table));
 }
 

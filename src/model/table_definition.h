@@ -7,6 +7,9 @@
 // Errors: as for apply_schema_change().
 namespace widecore {
 
+// If so, all columns outside the primary key are counters.
+bool is_counter_table(const TableSchema& table);
+
 Result<TableSchema> define_table(const KeyspaceSchema& keyspace, const CreateTable& change);
 
 Result<TableSchema> alter_table(const KeyspaceSchema& keyspace, TableSchema table,

@@ -189,6 +189,8 @@ void append_replica_details(ByteBuffer& output, WireCode code, const Error& erro
     output.push_back(replicas.received > 0 ? 1 : 0);
   } else if (context.operation == OperationKind::write) {
     append_string(output, "SIMPLE");
+  } else if (context.operation == OperationKind::counter_write) {
+    append_string(output, "COUNTER");
   } else if (context.operation == OperationKind::batch_log) {
     append_string(output, "BATCH_LOG");
   } else {

@@ -16,6 +16,7 @@ constexpr int32_t kRateLimitErrorCode = 0xF000;
 enum class OperationKind : uint8_t {
   read,
   write,
+  counter_write,  // A statement or batch that is not idempotent.
   unlogged_batch,
   batch_log,  // A logged batch before its record is stored.
   logged_batch,

@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "model/features.h"
 #include "replication/catch_up/catch_up_service.h"
+#include "replication/counters/increment_router.h"
 #include "replication/forwarding_handler.h"
 #include "replication/multi_read/multi_read_coordinator.h"
 #include "replication/multi_read/multi_read_handler.h"
@@ -37,6 +38,8 @@ struct Coordinator::Components {
 
   Task<Result<>> write_on_owning_core(const ReplicaMap& replica_map, const Mutation& mutation,
                                       const RequestOptions& request, bool is_replica) {
+    if (request.is_increment) [[unlikely]]
+      return increments.route_deltas(replica_map, mutation, request);
     return is_replica ? writes.coordinate_write(replica_map, mutation, request)
                       : forwarder.forward_write(replica_map, mutation, request);
   }
@@ -117,11 +120,14 @@ struct Coordinator::Components {
                                    metrics};
   MultiReadHandler multi_read_handler{rpc, directory, gate, local_replica, local_multi_reader};
 
+  CounterLeader counter_leader{cluster, store, directory, local_replica, planner, reads, writes};
+  IncrementRouter increments{rpc, directory, gate, planner, hot_keys, counter_leader};
+
   const CatchUpDependencies catch_up_dependencies{options, rpc,       cluster,    store,
                                                   metrics, directory, deliveries, local_replica};
   CatchUpService catch_up{catch_up_dependencies};
-  ForwardingHandler forwarding_handler{rpc,           cluster,   directory, gate,
-                                       local_replica, forwarder, writes,    reads};
+  ForwardingHandler forwarding_handler{rpc,       cluster, directory, gate,      local_replica,
+                                       forwarder, writes,  reads,     increments};
 };
 
 Coordinator::Coordinator(rpc::RpcService& rpc, cluster::ClusterService& cluster,

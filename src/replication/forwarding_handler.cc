@@ -28,21 +28,26 @@ Result<ByteBuffer> encode_outcome(const Result<T>& result) {
 ForwardingHandler::ForwardingHandler(rpc::RpcService& rpc, cluster::ClusterService& cluster,
                                      ReplicaDirectory& directory, RequestGate& gate,
                                      const LocalReplica& local_replica, Forwarder& forwarder,
-                                     WriteCoordinator& writes, ReadCoordinator& reads)
+                                     WriteCoordinator& writes, ReadCoordinator& reads,
+                                     IncrementRouter& increments)
     : cluster_(cluster),
       directory_(directory),
       gate_(gate),
       local_replica_(local_replica),
       forwarder_(forwarder),
       writes_(writes),
-      reads_(reads) {
-  rpc.register_raw_handler(
-      kForwardVerb, [this, &rpc](const rpc::Responder& responder, Bytes payload) {
-        if (Semaphore::Permit permit = rpc.admit_call(responder, payload.size())) {
-          spawn(kForwardVerb.scheduling_class,
-                serve_request(responder, ByteBuffer(payload), std::move(permit)));
-        }
-      });
+      reads_(reads),
+      increments_(increments) {
+  for (const rpc::Verb verb : {kForwardVerb, kIncrementVerb}) {
+    rpc.register_raw_handler(
+        verb, [this, &rpc, verb](const rpc::Responder& responder, Bytes payload) {
+          if (Semaphore::Permit permit = rpc.admit_call(responder, payload.size())) {
+            spawn(verb.scheduling_class,
+                  serve_request(responder, ByteBuffer(payload), verb.id == kIncrementVerb.id,
+                                std::move(permit)));
+          }
+        });
+  }
 }
 
 // Returns a map that has the local node as a replica, or else is newer than the sender's, so that
@@ -78,7 +83,7 @@ Task<Result<std::shared_ptr<const ReplicaMap>>> ForwardingHandler::find_replica_
   co_return map;
 }
 
-Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
+Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload, bool is_increment) {
   CO_ASSIGN_OR_RETURN(const auto request, deserialize<ForwardedRequest>(payload));
   if (request.consistency > ConsistencyLevel::local_one) {
     co_return make_error(ErrorCode::protocol_error, "unknown consistency level");
@@ -91,12 +96,17 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
       nullptr,
       request.schema_epoch.value_or(MetadataEpoch()),
       request.is_replay,
+      is_increment,
+      /*requires_local_replica=*/false,
       request.required_replica_mask};
   ByteReader reader(request.operation);
   if (request.is_write) {
     const Mutation mutation = read_mutation(reader);
     CO_RETURN_IF_ERROR(local_replica_.validate_mutation(reader, mutation));
     CO_ASSIGN_OR_RETURN(const auto map, co_await find_replica_map(mutation.key, request));
+    if (is_increment) {
+      co_return encode_outcome(co_await increments_.accept_deltas(*map, mutation, options));
+    }
     if (!directory_.is_local_node_replica(*map, mutation.key.token)) {
       CO_RETURN_IF_ERROR(co_await forwarder_.forward_write(*map, mutation, options));
       co_return encode_outcome(Result<>());
@@ -129,8 +139,8 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload) {
 }
 
 Task<> ForwardingHandler::serve_request(rpc::Responder responder, ByteBuffer payload,
-                                        Semaphore::Permit /*permit*/) {
-  const Result<ByteBuffer> response = co_await execute_request(payload);
+                                        bool is_increment, Semaphore::Permit /*permit*/) {
+  const Result<ByteBuffer> response = co_await execute_request(payload, is_increment);
   if (!response) co_return responder.send_error(response.error());
   responder.send_response([&](ByteBuffer& output) { output.append(*response); });
 }

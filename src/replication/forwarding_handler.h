@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/counters/increment_router.h"
 #include "replication/messages/forwarded_request.h"
 #include "replication/read/read_coordinator.h"
 #include "replication/write/write_coordinator.h"
@@ -9,17 +10,18 @@ namespace widecore::replication {
 // Coordinates the requests that the Forwarder of another node has sent to this core.
 class ForwardingHandler {
  public:
-  // Registers the handler of kForwardVerb.
+  // Registers the handlers of kForwardVerb and kIncrementVerb.
   ForwardingHandler(rpc::RpcService& rpc, cluster::ClusterService& cluster,
                     ReplicaDirectory& directory, RequestGate& gate,
                     const LocalReplica& local_replica, Forwarder& forwarder,
-                    WriteCoordinator& writes, ReadCoordinator& reads);
+                    WriteCoordinator& writes, ReadCoordinator& reads, IncrementRouter& increments);
 
  private:
   Task<Result<std::shared_ptr<const ReplicaMap>>> find_replica_map(const PartitionKey& key,
                                                                    const ForwardedRequest& request);
-  Task<Result<ByteBuffer>> execute_request(Bytes payload);
-  Task<> serve_request(rpc::Responder responder, ByteBuffer payload, Semaphore::Permit permit);
+  Task<Result<ByteBuffer>> execute_request(Bytes payload, bool is_increment);
+  Task<> serve_request(rpc::Responder responder, ByteBuffer payload, bool is_increment,
+                       Semaphore::Permit permit);
 
   cluster::ClusterService& cluster_;
   ReplicaDirectory& directory_;
@@ -28,6 +30,7 @@ class ForwardingHandler {
   Forwarder& forwarder_;
   WriteCoordinator& writes_;
   ReadCoordinator& reads_;
+  IncrementRouter& increments_;
 };
 
 }  // namespace widecore::replication

@@ -51,6 +51,12 @@ struct RequestOptions {
   MetadataEpoch schema_epoch;
   // Set for a write that completes a logged batch. See MutationStamp::is_replayed.
   bool is_replay = false;
+  // Set for a write to a counter table whose cells are deltas: see model/counter_cells.h. It is
+  // applied at most once, so the caller must not repeat it while Error::may_be_applied().
+  bool is_increment = false;
+  // For a write that a replica coordinates: it is sent to no other replica unless the local log has
+  // accepted it, and succeeds only when that log has synced it.
+  bool requires_local_replica = false;
   // If not 0, the request needs exactly the replicas whose indexes in ReplicaMap::get_replicas()
   // are set. `consistency` applies instead during a topology change, and on a coordinator of an
   // earlier release, so it must be at least as strict.

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from pathlib import Path
 
 from cassandra import ConsistencyLevel
@@ -18,6 +19,8 @@ from cassandra import ConsistencyLevel
 from audit.context import MAX_NODE_COUNT, Context, retry_admin_command
 from audit.schedules import SCHEDULES
 from audit.statements import execute_statement
+from faults.counters import TABLE as COUNTER_TABLE
+from faults.counters import CounterLoad
 from faults.history import Outcome
 from faults.injection import block_links, enter_private_namespaces, kill_nodes, list_links_between
 from harness.cluster import BINARY, ClusterOptions, LocalCluster, Node, wait_until
@@ -38,10 +41,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--recorder-flag", action="append", default=[], metavar="FLAG")
     add("--old-binary", type=Path, default=BINARY, help="runs until an upgrade schedule")
     add("--backup", action="store_true", help="take a backup under load, and check its restore")
+    add("--counters", action="store_true", help="also increment counters, and check them")
     add("--concurrent", action="store_true", help="run each schedule on a cluster of its own")
     add("--memory-per-core", default="128M")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a server setting")
     arguments = parser.parse_args()
+    if arguments.counters and any(name.startswith("upgrade") for name in arguments.schedules):
+        parser.error("--counters cannot be combined with an upgrade, because 0.3.0 has no counters")
     if arguments.concurrent:
         return arguments
     if {"topology", "addresses"} & set(arguments.schedules[:-1]):
@@ -131,11 +137,28 @@ def run_on_members(context: Context, *arguments: str) -> None:
         list(executor.map(lambda node: retry_admin_command(node, *arguments), context.members))
 
 
-def read_restored_backup(context: Context, backup_time_us: int) -> None:
+def truncate_table(context: Context, table: str) -> None:
     wait_until(
-        lambda: execute_statement(context.members[0], "TRUNCATE audit.rows") == Outcome.OK,
+        lambda: execute_statement(context.members[0], f"TRUNCATE {table}") == Outcome.OK,
         "TRUNCATE succeeds",
     )
+
+
+def create_counter_load(context: Context, hosts: list[str]) -> CounterLoad:
+    load = CounterLoad(context.cluster.open_session(context.members[0]), hosts)
+    context.cluster.close_sessions()
+    return load
+
+
+def check_counters(context: Context, load: CounterLoad, final_time: float) -> None:
+    session = context.cluster.open_session(context.members[0])
+    print("counter outcomes", dict(load.count_outcomes()), flush=True)
+    context.add_violations(load.list_violations(session, final_time))
+    context.cluster.close_sessions()
+
+
+def read_restored_backup(context: Context, backup_time_us: int) -> None:
+    truncate_table(context, "audit.rows")
     run_on_members(context, "restore", "--name=audit")
     context.run_recorder("read-backup", context.members[:1], f"-backup-time={backup_time_us}")
 
@@ -149,13 +172,15 @@ def run_audit(arguments: argparse.Namespace, first_cpu_index: int = 0) -> int:
         hosts.remove(node.address)
     try:
         context.run_recorder("load", context.members[:1])
+        counters = create_counter_load(context, hosts) if arguments.counters else None
         with (
+            counters or nullcontext(),
             (arguments.directory / "outcomes.log").open("w") as log,
             subprocess.Popen([*command, "run", *hosts], stdout=log) as traffic,
         ):
             try:
                 inject_faults(context, arguments.schedules)
-                backup_time_us = time.time_ns() // 1000
+                backup_time, backup_time_us = time.monotonic(), time.time_ns() // 1000
                 if arguments.backup:
                     run_on_members(context, "snapshot", "--name=audit")
             finally:
@@ -167,8 +192,13 @@ def run_audit(arguments: argparse.Namespace, first_cpu_index: int = 0) -> int:
         wait_for_catch_up(context)
         print(time.strftime("%T"), "catch-up has ended", flush=True)
         read_isolated_replicas(context, context.members + context.remote_nodes)
+        if counters:
+            check_counters(context, counters, time.monotonic())
+            truncate_table(context, COUNTER_TABLE)
         if arguments.backup:
             read_restored_backup(context, backup_time_us)
+            if counters:
+                check_counters(context, counters, backup_time)
     finally:
         kill_nodes([node for node in context.cluster.nodes if node.is_running()])
         check = [*command, f"-upgrade-time={context.upgrade_time_us}", "check"]

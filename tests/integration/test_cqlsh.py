@@ -5,7 +5,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness.cluster import LocalCluster, create_keyspace
+from cassandra.cluster import Session
+
+from harness.cluster import LocalCluster, create_keyspace, select_rows
 
 
 def run_cqlsh(address: str, script: str, directory: Path) -> str:
@@ -76,3 +78,22 @@ def test_cqlsh_lists_roles_and_permissions(shared_cluster: LocalCluster, tmp_pat
     run_cqlsh(address, "CREATE ROLE bidder; GRANT SELECT ON ALL KEYSPACES TO bidder;", tmp_path)
     assert "bidder | False | False" in run_cqlsh(address, "LIST ROLES;", tmp_path)
     assert "SELECT" in run_cqlsh(address, "LIST ALL PERMISSIONS OF bidder;", tmp_path)
+
+
+def test_cqlsh_describes_exports_and_imports_counters(
+    session: Session, shared_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    address, keyspace = shared_cluster.nodes[0].address, session.keyspace
+    session.execute("CREATE TABLE t (p int, c int, a counter, PRIMARY KEY (p, c))")
+    expected_rows = [(1, c, 100 * c - 250) for c in range(50)]
+    for p, c, delta in expected_rows:
+        session.execute(
+            session.prepare("UPDATE t SET a = a + ? WHERE p = ? AND c = ?"), (delta, p, c)
+        )
+    prefix, options = f"USE {keyspace}; CONSISTENCY QUORUM;", "WITH NUMPROCESSES = 2"
+    run_cqlsh(address, f"{prefix} COPY t TO 'rows.csv' {options};", tmp_path)
+    schema = run_cqlsh(address, f"DESCRIBE TABLE {keyspace}.t;", tmp_path)
+    assert "a counter" in schema
+    session.execute("DROP TABLE t")
+    run_cqlsh(address, f"{schema}\n{prefix} COPY t FROM 'rows.csv' {options};", tmp_path)
+    assert select_rows(session, "SELECT * FROM t") == expected_rows

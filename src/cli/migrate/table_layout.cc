@@ -171,8 +171,8 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
           column_name, type, row[4].get_bytes() == "desc"};
     } else if (type == "counter") {
       co_return make_error(ErrorCode::invalid_argument,
-                           "column {} of {} is a counter, which widecore does not support; export "
-                           "the table into a bigint column instead",
+                           "column {} of {} is a counter, which migrate cannot copy; use "
+                           "COPY TO and COPY FROM of cqlsh instead",
                            column_name, name);
     } else {
       add_data_column(layout, {.name = column_name,

@@ -9,6 +9,7 @@
 #include "cql/value/temporal.h"
 #include "cql/value/value_order.h"
 #include "model/cell_merge.h"
+#include "model/counter_cells.h"
 #include "model/cql_value.h"
 #include "model/key_codec.h"
 #include "model/omitted_cells.h"
@@ -204,6 +205,25 @@ Result<> CellCollector::apply_list_operation(const ColumnOperation& operation, V
   return {};
 }
 
+Result<> CellCollector::add_delta(const ColumnOperation& operation, Value value,
+                                  ListSegmentGenerator& segments) {
+  const ColumnSchema& column = *operation.column;
+  if (value.get_bytes().empty()) {
+    return make_invalid_error("the increment of counter column {} is null or empty", column.name);
+  }
+  int64_t delta = decode_integer(value.get_bytes());
+  if (operation.kind == Kind::decrement && __builtin_sub_overflow(0, int64_t{delta}, &delta)) {
+    return make_invalid_error("the negation of {} overflows counter column {}", delta, column.name);
+  }
+  ByteBuffer buffer;
+  append_big_endian<uint64_t>(buffer,
+                              segments.generate_segment(/*is_prepend=*/false).discriminator);
+  append_big_endian(buffer, delta);
+  const Bytes bytes = arena_.store_buffer(std::move(buffer));
+  add_cell(column, bytes.substr(0, kCounterDeltaPathSize), bytes.substr(kCounterDeltaPathSize));
+  return {};
+}
+
 Result<> CellCollector::apply_operations(std::span<const ColumnOperation> operations,
                                          CellCursor current_cells, EvaluationContext& context,
                                          ListSegmentGenerator& segments) {
@@ -215,7 +235,9 @@ Result<> CellCollector::apply_operations(std::span<const ColumnOperation> operat
     if (!is_by_index) indexed_lists.erase(operation.column->id);
     if (value.is_unset() && !is_by_index) continue;
     if (is_deletion_of_unset_element(operation, context)) continue;
-    if (!operation.column->type.is_multi_cell() || operation.kind == Kind::delete_column) {
+    if (operation.kind == Kind::increment || operation.kind == Kind::decrement) [[unlikely]] {
+      RETURN_IF_ERROR(add_delta(operation, value, segments));
+    } else if (!operation.column->type.is_multi_cell() || operation.kind == Kind::delete_column) {
       add_cell(*operation.column, {}, value);
     } else if (operation.needs_current_list()) {
       const auto [list, is_new] = indexed_lists.try_emplace(operation.column->id);

@@ -58,6 +58,7 @@ class CellCollector {
     cells_.push_back({column.id, value.is_null(), value.is_null() ? deletion : times_.liveness,
                       path, value.get_bytes()});
   }
+  Result<> add_delta(const ColumnOperation& operation, Value value, ListSegmentGenerator& segments);
   void add_elements(const ColumnSchema& column, Bytes value, const ListSegment& segment);
   void add_keyed_element(const ColumnSchema& column, Bytes key, Value mapped_value);
   Bytes make_key_path(const ColumnSchema& column, Bytes key);

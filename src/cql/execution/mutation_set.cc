@@ -224,6 +224,7 @@ Task<Result<>> MutationSet::recover_from_failure(Error error) {
     error.message += "; other parts of the request may be applied";
   }
   error.merge_outcome(outcome_);
+  if (options_.is_increment && error.may_be_applied()) error.retry_action = RetryAction::none;
   if (error.retry_action != RetryAction::replan) co_return std::unexpected(std::move(error));
   if (!co_await services_.cluster.wait_for_epoch(options_.schema_epoch + 1, options_.deadline)) {
     co_return std::unexpected(

@@ -4,6 +4,7 @@
 
 #include "cql/value/cell_path.h"
 #include "cql/value/exact_key.h"
+#include "model/counter_cells.h"
 #include "model/cql_value.h"
 #include "model/omitted_cells.h"
 
@@ -205,6 +206,10 @@ Value RowDecoder::derive_input(uint32_t input_index) {
       std::ranges::equal_range(derivation_cells_, input.column->id, {}, &Cell::column_id);
   if (cells.empty()) return {};
   ByteBuffer& buffer = reset_buffer(input_index);
+  if (input.column->type.kind == TypeKind::counter) {
+    append_big_endian(buffer, sum_counter_cells(cells));
+    return buffer.view();
+  }
   if (input.column->type.is_multi_cell() && input.attribute != Attribute::max_write_time) {
     append_multi_cell_input(buffer, input, cells, now_);
     return buffer.view();

@@ -15,6 +15,8 @@
 namespace widecore::cql {
 namespace {
 
+using protocol::OperationKind;
+
 // Returns the wall clock's offset at the assignment of `timestamp`, if the clock has stepped since.
 std::optional<Duration> find_outdated_wall_offset(Timestamp timestamp, ArrivalInterval arrival) {
   // Without a step, an assigned timestamp is at most this far from the arrival time.
@@ -53,6 +55,8 @@ class WriteSet {
         context_{arena_, time_.latest, &services.uuid_generator},
         consistency_(consistency),
         start_time_(get_cached_time()),
+        request_kind_(response.error_context.operation),
+        operation_(response.error_context.operation),
         mutations_(services, arena_, response),
         default_timestamp_(default_timestamp) {}
 
@@ -64,6 +68,7 @@ class WriteSet {
   }
   // Applies the USING clause of a batch to all of its statements.
   Result<> set_defaults(const UsingPlan& using_plan) {
+    has_using_timestamp_ = using_plan.timestamp.has_value();
     ASSIGN_OR_RETURN(default_timestamp_, apply_using_clause(using_plan));
     return {};
   }
@@ -98,12 +103,21 @@ class WriteSet {
   Result<std::optional<Timestamp>> apply_using_clause(const UsingPlan& using_plan);
   // Errors: overloaded: `time_` is too imprecise to give the write a timestamp or an expiry.
   Result<> check_time_precision() const;
+  // Checks that the request may contain `plan`, and limits its `timestamp`.
+  // Errors: invalid_argument.
+  Result<> admit_counter_statement(const ModificationPlan& plan,
+                                   std::optional<Timestamp>& timestamp);
   BoundModification make_modification(const ModificationPlan& plan) {
     return {plan, context_, list_segments_};
   }
   Result<> bind_modification(const ModificationPlan& plan, BoundModification& modification) {
     RETURN_IF_ERROR(clock_status_);
-    ASSIGN_OR_RETURN(const std::optional<Timestamp> timestamp, apply_using_clause(plan.using_plan));
+    ASSIGN_OR_RETURN(std::optional<Timestamp> timestamp, apply_using_clause(plan.using_plan));
+    if (plan.has_counter_table || operation_ == OperationKind::counter_write) [[unlikely]] {
+      RETURN_IF_ERROR(admit_counter_statement(plan, timestamp));
+    } else {
+      has_other_tables_ = true;
+    }
     RETURN_IF_ERROR(
         modification.bind_values(timestamp.value_or(time_.assigned_timestamp), ttl_origin_));
     mutations_.record_timestamp(timestamp.value_or(time_.assigned_timestamp));
@@ -133,7 +147,8 @@ class WriteSet {
     return {.consistency = consistency_,
             .deadline = start_time_ + timeout_.value_or(services_.options.write_timeout),
             .creation_time = static_cast<WallSeconds>(time_.earliest / 1'000'000),
-            .schema_epoch = schema_epoch_};
+            .schema_epoch = schema_epoch_,
+            .is_increment = operation_ == OperationKind::counter_write};
   }
 
   ExecutionServices& services_;
@@ -151,6 +166,10 @@ class WriteSet {
   std::set<std::shared_ptr<const void>> retained_objects_;
   MonotonicTime start_time_;
   std::optional<Duration> timeout_;  // The shortest USING TIMEOUT of the request.
+  const OperationKind request_kind_;
+  OperationKind& operation_;          // It becomes `counter_write` if the request may have deltas.
+  bool has_other_tables_ = false;     // Tables without counters.
+  bool has_using_timestamp_ = false;  // Of a batch.
   MutationSet mutations_;
   std::span<const Uuid> skipped_tables_;
   std::optional<Timestamp> default_timestamp_;  // Only if the client has chosen one.
@@ -193,6 +212,30 @@ Result<> WriteSet::check_time_precision() const {
                     "the write may have waited {} ms at this paused node, longer than its timeout, "
                     "so its timestamp or expiry time is unknown; it was not applied",
                     imprecision / 1ms);
+}
+
+Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan,
+                                           std::optional<Timestamp>& timestamp) {
+  if (!plan.has_counter_table || has_other_tables_) {
+    return make_invalid_error(
+        "a COUNTER BATCH, or a batch that changes a counter table, cannot change a table without "
+        "counters");
+  }
+  if (request_kind_ == OperationKind::logged_batch) {
+    return make_invalid_error(
+        "a logged batch cannot change counter table {}.{}; use BEGIN COUNTER BATCH",
+        plan.table->keyspace, plan.table->name);
+  }
+  if (has_using_timestamp_) {
+    return make_invalid_error("USING TIMESTAMP is not supported on a batch of counter tables");
+  }
+  // Later increments must find a deletion in order to follow it, and reads omit old tombstones.
+  constexpr Timestamp kMaxLead = 1'000'000;
+  if (timestamp) timestamp = std::min(*timestamp, time_.latest + kMaxLead);
+  if (request_kind_ != OperationKind::write || !is_deletion(plan)) {
+    operation_ = OperationKind::counter_write;
+  }
+  return {};
 }
 
 Result<> WriteSet::add_mutation(const ModificationPlan& plan, const ReplicaMap& replica_map,

@@ -139,6 +139,7 @@ using ModificationStatement = std::variant<InsertStatement, UpdateStatement, Del
 
 struct BatchStatement {
   bool is_logged = true;
+  bool is_counter = false;
   UsingClause using_clause;  // May have a `ttl`, which is invalid.
   std::vector<ModificationStatement> statements;
 };

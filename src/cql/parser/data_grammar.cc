@@ -265,8 +265,9 @@ std::optional<Variant> accept_modification(ParseCursor& cursor) {
 }
 
 BatchStatement parse_batch(ParseCursor& cursor) {
-  if (cursor.is_at("counter")) cursor.refuse_feature("counters");
-  BatchStatement batch{.is_logged = !cursor.accept_syntax("unlogged")};
+  const bool is_counter = cursor.accept_syntax("counter");
+  BatchStatement batch{.is_logged = !is_counter && !cursor.accept_syntax("unlogged"),
+                       .is_counter = is_counter};
   cursor.expect_syntax("batch");
   batch.using_clause = parse_using_clause(cursor, kWriteOptions);
   while (auto statement = accept_modification<ModificationStatement>(cursor)) {

@@ -368,7 +368,8 @@ Expression parse_assigned_value(ParseCursor& cursor) {
   // In `c = c -1`, the minus sign is part of the number.
   if (cursor.peek_lexeme(1).kind == LexemeKind::integer && cursor.is_at_identifier() &&
       cursor.peek_lexeme(1).text[0] == '-') {
-    cursor.refuse_feature("counters");
+    Expression column = parse_column(cursor);
+    return make_binary_expression(ExpressionKind::add, std::move(column), parse_term(cursor));
   }
   Expression value = parse_term(cursor);
   if (is_at_prepend_target(cursor)) {

@@ -6,6 +6,7 @@
 #include "cql/term/functions.h"
 #include "cql/value/cell_path.h"
 #include "cql/value/exact_key.h"
+#include "model/table_definition.h"
 
 namespace widecore::cql {
 namespace {
@@ -93,9 +94,28 @@ Result<> compile_collection_change(const Expression& value, TermCompiler& compil
   return {};
 }
 
+Result<> compile_counter_change(const Expression& value, TermCompiler& compiler,
+                                ColumnOperation& operation) {
+  const ColumnSchema& column = *operation.column;
+  if ((value.kind != ExpressionKind::add && value.kind != ExpressionKind::subtract) ||
+      value.operands[0].kind != ExpressionKind::column) {
+    return make_invalid_error(
+        "counter column {0} cannot be set; use {0} = {0} + value or {0} = {0} - value",
+        column.name);
+  }
+  operation.kind = value.kind == ExpressionKind::add ? Kind::increment : Kind::decrement;
+  ASSIGN_OR_RETURN(operation.value,
+                   compiler.compile_term(value.operands[1], column.type, column.name));
+  return {};
+}
+
 Result<ColumnOperation> compile_assignment(const Assignment& assignment, TermCompiler& compiler) {
   ASSIGN_OR_RETURN(ColumnOperation operation, compile_target(assignment.target, compiler));
   const Expression& value = assignment.value;
+  if (operation.column->type.kind == TypeKind::counter) {
+    RETURN_IF_ERROR(compile_counter_change(value, compiler, operation));
+    return operation;
+  }
   if (value.kind == ExpressionKind::add || value.kind == ExpressionKind::subtract) {
     RETURN_IF_ERROR(compile_collection_change(value, compiler, operation));
     return operation;
@@ -123,6 +143,12 @@ std::unexpected<Error> make_missing_key_error(const ColumnSchema& column) {
 template <typename Statement>
 Result<ModificationPlan> finish_plan(ModificationPlan plan, const Statement& statement,
                                      TermCompiler& compiler) {
+  plan.has_counter_table = is_counter_table(*plan.table);
+  if (plan.has_counter_table && (statement.using_clause.ttl || statement.using_clause.timestamp)) {
+    return make_invalid_error("USING {} is not supported on counter table {}.{}",
+                              statement.using_clause.ttl ? "TTL" : "TIMESTAMP",
+                              plan.table->keyspace, plan.table->name);
+  }
   ASSIGN_OR_RETURN(plan.using_plan, compile_using_clause(statement.using_clause, compiler));
   ASSIGN_OR_RETURN(plan.restrictions, compile_restrictions(statement.where, compiler));
   const Restrictions& restrictions = plan.restrictions;
@@ -190,6 +216,10 @@ Result<UsingPlan> compile_using_clause(const UsingClause& clause, TermCompiler& 
 Result<ModificationPlan> compile_modification(const InsertStatement& statement,
                                               TermCompiler& compiler) {
   const TableSchema& table = compiler.get_table();
+  if (is_counter_table(table)) {
+    return make_invalid_error("INSERT is not supported on counter table {}.{}; use UPDATE",
+                              table.keyspace, table.name);
+  }
   ModificationPlan plan{.table = &table,
                         .writes_row_marker = true,
                         .may_have_exact_keys = may_have_exact_keys(table),

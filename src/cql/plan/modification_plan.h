@@ -16,6 +16,8 @@ struct ColumnOperation {
     prepend_elements,  // c = value + c
     remove_keys,       // c = c - value, for a set or map
     assign_element,    // c[key] = value or c.field = value; a null value deletes
+    increment,         // c = c + value, for a counter
+    decrement,         // c = c - value, for a counter
     // These two need the current elements of a list.
     remove_list_values,  // c = c - value
     assign_list_element  // c[key] = value; a null value deletes
@@ -52,6 +54,7 @@ struct ModificationPlan {
   std::vector<ColumnOperation> static_operations;
   std::vector<ColumnOperation> regular_operations;
   UsingPlan using_plan;
+  bool has_counter_table = false;
   bool writes_row_marker = false;
   bool may_have_exact_keys = false;  // In clustering columns; see cql/value/exact_key.h.
   bool needs_current_lists = false;

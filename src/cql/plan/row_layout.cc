@@ -30,7 +30,8 @@ RowLayout::RowLayout(const TableSchema& table, std::span<const RowInput> row_inp
       }
     } else {
       CellInputs& group = column.kind == ColumnKind::regular ? regular_inputs : static_inputs;
-      if (inputs[index].attribute == RowInput::Attribute::value && !column.type.is_multi_cell()) {
+      if (inputs[index].attribute == RowInput::Attribute::value && !column.type.is_multi_cell() &&
+          column.type.kind != TypeKind::counter) {
         cell_targets[column.id].input_index = index;
         group.value_indexes.push_back(index);
       } else {

@@ -42,7 +42,7 @@ class StatementCompiler {
     if (statement.using_clause.ttl) {
       return make_invalid_error("USING TTL is not supported on a BATCH, only on its statements");
     }
-    BatchPlan batch{.is_logged = statement.is_logged};
+    BatchPlan batch{.is_logged = statement.is_logged, .is_counter = statement.is_counter};
     for (const ModificationStatement& child : statement.statements) {
       ASSIGN_OR_RETURN(batch.modifications.emplace_back(),
                        std::visit([this](const auto& item) { return compile_write(item); }, child));

@@ -11,6 +11,7 @@ namespace widecore::cql {
 
 struct BatchPlan {
   bool is_logged = false;
+  bool is_counter = false;
   UsingPlan using_plan;
   std::vector<ModificationPlan> modifications;
 };

@@ -5,6 +5,7 @@
 #include "cql/system/system_schema.h"
 #include "model/alias.h"
 #include "model/compression_option.h"
+#include "model/table_definition.h"
 #include "model/table_options.h"
 
 namespace widecore::cql {
@@ -77,7 +78,11 @@ void start_table_row(SystemRowWriter& writer, const TableSchema& table) {
 void write_table_row(SystemRowWriter& writer, const TableSchema& table) {
   start_table_row(writer, table);
   writer.set_value("id", table.uuid.view());
-  writer.set_elements("flags", {"compound"});
+  if (is_counter_table(table)) {
+    writer.set_elements("flags", {"compound", "counter"});
+  } else {
+    writer.set_elements("flags", {"compound"});
+  }
   writer.set_map("extensions", {});
   writer.set_value("comment", table.options.comment);
   writer.set_integer("default_time_to_live", table.options.default_ttl_seconds);

@@ -195,6 +195,10 @@ Result<Term> TermCompiler::compile_cell_attribute(const Expression& expression,
     return make_invalid_error("{}() cannot be used on the PRIMARY KEY column {}", expression.text,
                               column->name);
   }
+  if (column->type.kind == TypeKind::counter) {
+    return make_invalid_error("{}() cannot be used on counter column {}", expression.text,
+                              column->name);
+  }
   if (!is_member) return compile_column(*column, attribute);
   ASSIGN_OR_RETURN(Term call, compile_member_selection(expression.operands[0]));
   const bool is_ttl = attribute == Attribute::ttl;

@@ -28,6 +28,7 @@ bool is_assignable(const CqlType& source, const CqlType& target) {
   return target.kind == blob || (target.kind == text && source.kind == ascii) ||
          (target.kind == uuid && source.kind == timeuuid) ||
          (target.kind == varint && is_any_of(source.kind, {int32, bigint})) ||
+         (is_any_of(target.kind, {bigint, counter}) && is_any_of(source.kind, {bigint, counter})) ||
          (is_any_of(target.kind, {bigint, timestamp}) &&
           is_any_of(source.kind, {bigint, timestamp}));
 }

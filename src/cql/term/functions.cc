@@ -127,7 +127,7 @@ std::vector<NativeFunction> find_native_functions(std::string_view name) {
   if (name == "tounixtimestamp") return make_time_conversions(bigint);
   const auto find_convertible_type = [](std::string_view type_name) {
     const std::optional<TypeKind> kind = find_native_type(type_name);
-    return kind == blob || kind == counter ? std::nullopt : kind;
+    return kind == blob ? std::nullopt : kind;
   };
   if (name.starts_with("blobas")) {
     if (const auto kind = find_convertible_type(name.substr(6))) {

@@ -80,6 +80,7 @@ bool append_parsed_value(ByteBuffer& output, TypeKind kind, std::string_view tex
     case TypeKind::int32:
       return append_if_present(output, parse_integer<int32_t>(text));
     case TypeKind::bigint:
+    case TypeKind::counter:
       return append_if_present(output, parse_integer<int64_t>(text));
     case TypeKind::float32:
     case TypeKind::float64:

@@ -54,7 +54,7 @@ Result<> append_finite_floating_point(ByteBuffer& output, double value, TypeKind
 
 bool is_fixed_integer(TypeKind kind) {
   return kind == TypeKind::tinyint || kind == TypeKind::smallint || kind == TypeKind::int32 ||
-         kind == TypeKind::bigint;
+         kind == TypeKind::bigint || kind == TypeKind::counter;
 }
 
 bool is_floating_point(TypeKind kind) {

@@ -5,11 +5,15 @@
 #include "base/serialization.h"
 #include "model/cell.h"
 #include "model/consistency_level.h"
+#include "rpc/verb.h"
 #include "runtime/clock.h"
 
 namespace widecore::replication {
 
-// The payload of kForwardVerb.
+// Like kForwardVerb, for a write with RequestOptions::is_increment. It requires Feature::counters.
+inline constexpr rpc::Verb kIncrementVerb{250, rpc::Lane::foreground, SchedulingClass::write};
+
+// The payload of kForwardVerb and kIncrementVerb.
 struct ForwardedRequest {
   ConsistencyLevel consistency = ConsistencyLevel::quorum;
   Duration timeout{};

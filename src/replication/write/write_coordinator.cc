@@ -24,8 +24,15 @@ std::unexpected<Error> add_outcome(Error error, WriteOutcome outcome, bool has_l
   return std::unexpected(std::move(error));
 }
 
-bool is_single_replica_level(ConsistencyLevel level) {
-  return level <= ConsistencyLevel::one || level == ConsistencyLevel::local_one;
+void require_local_replica(ReplicaPlan& plan) {
+  Quorum::GroupIndex& group = plan.replicas.front().group;
+  if (group != Quorum::kNoGroup) {
+    group = plan.quorum.require_member(group);
+    return;
+  }
+  group = plan.quorum.get_group_count();
+  plan.quorum.add_group(1);
+  plan.quorum.add_member(group, /*is_live=*/true);
 }
 
 }  // namespace
@@ -97,6 +104,8 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
     co_return metrics_.report_failure(rounds_.describe_memory_timeout());
   const MutationStamp stamp{MutationSource::client, options.is_replay, options.creation_time,
                             local_replica_.get_purge_epoch(mutation.key)};
+  if (options.requires_local_replica) [[unlikely]]
+    require_local_replica(plan);
   WriteRound::Handle round;
   WriteOutcome outcome = WriteOutcome::not_applied;
   int retry_count = 0;

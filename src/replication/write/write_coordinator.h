@@ -8,6 +8,10 @@
 
 namespace widecore::replication {
 
+inline bool is_single_replica_level(ConsistencyLevel level) {
+  return level <= ConsistencyLevel::one || level == ConsistencyLevel::local_one;
+}
+
 // Coordinates single-partition writes on the owning core of a replica. The contracts are those of
 // Coordinator. One instance per core.
 class WriteCoordinator {

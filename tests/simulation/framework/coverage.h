@@ -20,7 +20,7 @@ struct CoverageProbe {
   std::optional<FaultKind> fault_kind = {};
 };
 
-inline constexpr std::array<CoverageProbe, 20> kCoverageProbes = {{
+inline constexpr std::array<CoverageProbe, 21> kCoverageProbes = {{
     {"local tracked reads", "widecore_coordinator_reads_total", "tracked_local"},
     {"remote tracked reads", "widecore_coordinator_reads_total", "tracked_remote"},
     {"hedges", "widecore_coordinator_hedges_total"},
@@ -40,6 +40,7 @@ inline constexpr std::array<CoverageProbe, 20> kCoverageProbes = {{
     {"replayed writes", "widecore_catch_up_replayed_writes_total"},
     {"skipped duplicates", "widecore_catch_up_duplicate_writes_total"},
     {"replayed batches", "widecore_cql_replayed_batches_total"},
+    {"counter folds", "widecore_counter_folds_total"},
     {"purge rounds", "widecore_purge_rounds_total"},
     {"raised timestamp floors", "widecore_purge_floor_raises_total"},
     {"purge rounds without repair", "widecore_purge_delivery_rounds_total"},

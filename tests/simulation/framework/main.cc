@@ -157,6 +157,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--without", excluded_faults, "Fault kinds to leave out")
       ->delimiter(',')
       ->check(CLI::IsMember(faults_by_name));
+  bool has_counters = false;
+  application.add_flag("--counters", has_counters, "Every seed uses counters");
   application.add_option("--only", exact_faults, "The fault kinds of every seed")
       ->delimiter(',')
       ->check(CLI::IsMember(faults_by_name));
@@ -164,6 +166,7 @@ int main(int argument_count, char** arguments) {
 
   if (!seeds.empty()) options.seeds = {seeds.front(), seeds.back()};
   if (!exact_faults.empty()) options.faults = {.kinds = {}, .is_exact = true};
+  options.faults.has_counters = has_counters;
   for (const std::string& name : exact_faults)
     options.faults.kinds.push_back(faults_by_name.at(name));
   for (const std::string& name : excluded_faults)

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "simulation/framework/clock_steps.h"
+#include "simulation/framework/counter_workload.h"
 #include "simulation/framework/fault_injector.h"
 #include "simulation/framework/purge_checker.h"
 #include "simulation/framework/replica_inspector.h"
@@ -44,6 +45,7 @@ class Scenario {
  private:
   const Result<>& get_verdict() const {
     if (!workload_.get_verdict()) return workload_.get_verdict();
+    if (!counters_.get_verdict()) return counters_.get_verdict();
     if (!faults_.get_legacy_key_move().get_verdict())
       return faults_.get_legacy_key_move().get_verdict();
     if (!faults_.get_alias_refresh().get_verdict())
@@ -55,11 +57,16 @@ class Scenario {
     RETURN_IF_ERROR(form_cluster());
     RETURN_IF_ERROR(run_fault_rounds());
     RETURN_IF_ERROR(wait_for_recovery());
+    counters_.stop_monitoring();
     RETURN_IF_ERROR(check_convergence());
     RETURN_IF_ERROR(check_liveness());
     RETURN_IF_ERROR(
         retry_until_success("end of all rebuilds", [this] { return check_rebuilds(); }));
     RETURN_IF_ERROR(check_cold_keys());
+    if (settings_.has_counters) {
+      RETURN_IF_ERROR(
+          retry_client_task("counters at ALL", [this] { return counters_.access_all_counters(); }));
+    }
     if (settings_.has_inserts()) RETURN_IF_ERROR(check_inserts());
     RETURN_IF_ERROR(retry_until_success(
         "moved legacy keys", [this] { return faults_.get_legacy_key_move().check_moved_rows(); }));
@@ -109,6 +116,12 @@ class Scenario {
                                         [this] { return inserts_.create_stable_table(); }));
       RETURN_IF_ERROR(retry_until_success("schema agreement", [this] { return check_schema(); }));
     }
+    if (settings_.has_counters) {
+      RETURN_IF_ERROR(
+          retry_client_task("table for counters", [this] { return counters_.create_table(); }));
+      RETURN_IF_ERROR(retry_until_success("schema agreement", [this] { return check_schema(); }));
+      counters_.start_monitoring();
+    }
     cold_keys_.start_monitoring();
     inspector_.emplace(cluster_, settings_);
     // The inspector knows one placement.
@@ -139,6 +152,7 @@ class Scenario {
       simulation_.run_task(cluster_.get_client_machine(), [&] { workload_.start_burst(burst); });
       if (settings_.has_logged_batches)
         inserts_.start_logged_batches(kBatchesPerRound, burst.window);
+      if (settings_.has_counters) counters_.start_requests(burst.window);
       simulation_.run_for(Duration(random.draw_below(burst.window.count())));
       RETURN_IF_ERROR(faults_.advance_round());
       cold_keys_.start_writes(kColdKeysPerRound);
@@ -308,6 +322,7 @@ class Scenario {
   // Abandoned with the client process, because its sessions are never closed.
   Workload& workload_ = *new Workload(settings_, history_);
   ColdKeyWorkload cold_keys_{cluster_, settings_};
+  CounterWorkload counters_{cluster_, settings_};
   ClientEventCounts client_events_;
   InsertWorkload inserts_{cluster_, settings_, client_events_};
   FaultInjector faults_{cluster_, workload_, cold_keys_, inserts_, settings_, client_events_};

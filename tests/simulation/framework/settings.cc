@@ -186,6 +186,9 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
                     "{'enabled': false}", "{'enabled': false}"});
   settings.drops_backlogs = ring_random.draw_bool(0.15);
   settings.is_batching = random.draw_bool(0.3);
+  // A cluster has counters only after its upgrade.
+  settings.has_counters = (Random(Random{ring_random}()).draw_bool(0.4) || faults.has_counters) &&
+                          !settings.has_fault(FaultKind::rolling_upgrade);
   // With these values, most reads of a whole partition take several rounds.
   if (settings.has_fault(FaultKind::large_partition_copy) ||
       (settings.has_large_partitions() && Random(ring_random).draw_bool(0.5))) {
@@ -203,13 +206,14 @@ std::string format_settings(const Settings& settings) {
   return fmt::format(
       "cores={} rf={} partitions={} max_value_bytes={} rounds={} fast_purging={} "
       "constant_repair={} gc_grace_seconds={} batches={} task_cost_us={} batching={} "
-      "disk_operations_per_second={} groupings={} compression={} drops_backlogs={} faults:{}",
+      "disk_operations_per_second={} groupings={} compression={} drops_backlogs={} counters={} "
+      "faults:{}",
       fmt::join(settings.core_counts, ","), settings.replication_factor, settings.partition_count,
       settings.max_value_bytes, settings.round_count, settings.has_fast_purging,
       settings.has_constant_repair, settings.gc_grace_seconds, settings.has_logged_batches,
       to_microseconds(settings.task_cost), settings.is_batching,
       settings.disk_operations_per_second, settings.replica_groupings, settings.compression,
-      settings.drops_backlogs, faults);
+      settings.drops_backlogs, settings.has_counters, faults);
 }
 
 }  // namespace widecore::simulation

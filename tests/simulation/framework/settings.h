@@ -105,6 +105,7 @@ struct Settings {
   double ttl_fraction = 0;
   double grouped_fraction = 0;
   bool has_logged_batches = false;
+  bool has_counters = false;
 
   int round_count = 0;
   int max_burst_size = 4;  // At least 4, the size of the smallest burst.
@@ -135,7 +136,8 @@ struct Settings {
 // The fault kinds of a run.
 struct FaultSelection {
   std::vector<FaultKind> kinds = list_fault_kinds();
-  bool is_exact = false;  // Otherwise each seed draws a subset.
+  bool is_exact = false;      // Otherwise each seed draws a subset.
+  bool has_counters = false;  // Otherwise only some seeds use them.
 };
 
 Settings draw_settings(Random& random, const FaultSelection& faults);

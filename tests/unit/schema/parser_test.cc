@@ -202,7 +202,6 @@ TEST(ParserTest, RefusesUnsupportedFeaturesByName) {
   expect_invalid("INSERT INTO t (k) VALUES (1) IF NOT EXISTS", "lightweight transactions");
   expect_invalid("UPDATE t SET v = 1 WHERE k = 1 IF v = 2", "lightweight transactions");
   expect_invalid("DELETE FROM t WHERE k = 1 IF EXISTS", "lightweight transactions");
-  expect_invalid("BEGIN COUNTER BATCH APPLY BATCH", "counters");
   expect_invalid("CREATE CUSTOM INDEX ON t (v)", "secondary indexes");
   expect_invalid("CREATE MATERIALIZED VIEW v AS SELECT * FROM t", "materialized views");
   expect_invalid("CREATE OR REPLACE FUNCTION f()", "user-defined functions");

@@ -113,7 +113,7 @@ TEST_F(SchemaChangeTest, RefusesInvalidChanges) {
       {"CREATE TABLE x (k int PRIMARY KEY, v holder)", "must be frozen"},
       {"CREATE TABLE x (k int PRIMARY KEY, v other.u)", "cannot use type other.u"},
       {"CREATE TABLE x (k int PRIMARY KEY, v integer)", "unknown type ks.integer"},
-      {"CREATE TABLE x (k int PRIMARY KEY, v counter)", "counters"},
+      {"CREATE TABLE x (k int PRIMARY KEY, v counter, w int)", "counters"},
       {"CREATE TABLE x (k int PRIMARY KEY) WITH cdc = {'enabled': true}", "change data capture"},
       {"CREATE TABLE x (k int, a int, b int, PRIMARY KEY (k, a, b)) WITH CLUSTERING ORDER BY (b "
        "DESC)",

@@ -1,0 +1,49 @@
+# Counters
+
+**Problem.** Budget pacing needs a sum that many bidders change. A sum over 100,000 event rows took 13.6 ms, and a read followed by a write kept 181 of 1,000 concurrent increments.
+An increment must survive crashes, old and empty disks, topology changes, repair and restore without counting twice, and a counter must not grow with restarts.
+[Counter internals](../../docs/internals/counters.md) describes the result.
+
+## What is stored
+
+These were compared by reasoning. Only the last was built.
+
+| Option | Result |
+|---|---|
+| One cell for each delta, summed up below the purge horizon | A busy key has 10 minutes of cells, and grows for as long as a replica is down |
+| Totals in memory for each incarnation, so a leader never reads | An evicted counter needs a new shard, so each increment of a cold one adds a cell. A total also cannot see a deletion, and brings back what that removed |
+| One shard for each node, continued after a restart (Cassandra) | An old disk overwrites a total with a smaller one. A quorum read at the takeover fixes that only for one quorum level, and needs a further round to order the versions |
+| A cluster-wide epoch in the metadata log, sealed after restarts | It would also fold removed nodes, but every restart anywhere gives every counter new shards, and restored shards can be below the sealed epoch |
+| One shard for each incarnation, read from the local store before each round | Chosen. It needs no cache of totals, no new file and no log entry |
+
+The first plan was a leader that never reads. Deletions ended it: a leader that has missed one either restores the deleted total, or writes under the tombstone and loses acknowledged increments.
+So each round reads at the request's level. Requests for one partition share rounds, which makes that read free on a busy key.
+
+## Folding
+
+| Option | Result |
+|---|---|
+| Add retired shards to the leader's own, and delete them | Two processes of a node can both do so, if the first write is delayed |
+| A base cell, and a tombstone for each folded shard | Written first, and replaced before it ran. Compaction purges a tombstone only if the memtable has no older data of the partition. All shards have one timestamp, so a busy counter would keep a tombstone for each restart for ever. Snapshots from before and after a purge would also count a shard twice |
+| A base that covers lower generations, by a rule of the merge | Chosen. Nothing is purged, and snapshots of any age merge in any order |
+
+No number orders the processes of a node across an old disk. Each counter therefore has its own generations, and the read at `ALL` makes them monotonic.
+
+## Timestamps
+
+With the time of its last increment as a shard's timestamp, a deletion of a busy counter would lose to the next round and remove nothing. So a shard keeps its first timestamp.
+That puts old counters below the timestamp floor, which exists to refuse such writes. Starting a new group whenever the floor passes is safe, but grows with time.
+It is needed only if a tombstone that the leader lacks can become purgeable in the next purge round, so it happens only while the horizon is older than `gc_grace_seconds`.
+
+## Checks
+
+- The first checker gave increments ascending powers of 4. Of two totals with one version the larger wins, which was then always the later one, and that could hide a reused version. The deltas now descend.
+- Seeds catch five of the eight planted bugs within 14 seeds each. Two others survived 150 seeds, because a restarted node normally catches up before it serves, and a quorum read usually returns the missing version. Directed tests catch those two, and the one of a discarded span.
+- No test fails if a fold reads only the local replica. The leader's own disk has all acknowledged shards of its node, and a rebuild copies from all peers. The read at `ALL` is for a delayed base after a disk loss, and rests on the argument alone.
+
+## Costs
+
+- A cold counter costs a disk read for each increment.
+- An increment needs its leader's disk and cannot be hedged, so a stalled replica makes its increments time out.
+- The cells of a removed node stay, about 70 bytes for each counter that it led.
+- Tables without counters pay a few predictable branches in each write, and one in the merge of each collection element.

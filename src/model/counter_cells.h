@@ -1,0 +1,105 @@
+#pragma once
+
+#include <span>
+
+#include "base/encoding.h"
+#include "model/cell.h"
+
+// A counter is stored like a collection: as last-write-wins cells whose totals add up to its value.
+// See docs/internals/counters.md.
+//
+//           path                                                value
+//   base    tag:u8 group_id:u64                                 min_generation:u64 total:u64
+//   shard   tag:u8 group_id:u64 generation:u32 incarnation:u64  version:u64 total:u64
+//
+// All integers are big-endian, and totals wrap around. The cells of a group have one timestamp, so
+// the larger value wins. A base replaces the shards of its group below its `min_generation`.
+namespace widecore {
+
+// No other path of these sizes starts with this byte.
+inline constexpr char kCounterPathTag = 1;
+inline constexpr size_t kCounterBasePathSize = 9;
+inline constexpr size_t kCounterShardPathSize = 21;
+inline constexpr size_t kCounterValueSize = 16;
+
+struct CounterBase {
+  uint64_t group_id = 0;
+  uint64_t min_generation = 0;
+  uint64_t total = 0;
+};
+
+struct CounterShard {
+  uint64_t group_id = 0;
+  uint32_t generation = 0;
+  uint64_t incarnation = 0;
+  uint64_t version = 0;
+  uint64_t total = 0;
+};
+
+inline bool is_counter_base(const Cell& cell) {
+  return cell.path.size() == kCounterBasePathSize && cell.path[0] == kCounterPathTag &&
+         cell.value.size() == kCounterValueSize;
+}
+
+inline bool is_counter_shard(const Cell& cell) {
+  return cell.path.size() == kCounterShardPathSize && cell.path[0] == kCounterPathTag &&
+         cell.value.size() == kCounterValueSize;
+}
+
+// Requires is_counter_base().
+inline CounterBase decode_counter_base(const Cell& cell) {
+  return {load_big_endian<uint64_t>(cell.path.data() + 1),
+          load_big_endian<uint64_t>(cell.value.data()),
+          load_big_endian<uint64_t>(cell.value.data() + 8)};
+}
+
+// Requires is_counter_shard().
+inline CounterShard decode_counter_shard(const Cell& cell) {
+  return {load_big_endian<uint64_t>(cell.path.data() + 1),
+          load_big_endian<uint32_t>(cell.path.data() + 9),
+          load_big_endian<uint64_t>(cell.path.data() + 13),
+          load_big_endian<uint64_t>(cell.value.data()),
+          load_big_endian<uint64_t>(cell.value.data() + 8)};
+}
+
+// These append the path and then the value.
+inline void append_counter_cell(ByteBuffer& output, const CounterBase& base) {
+  output.push_back(kCounterPathTag);
+  for (const uint64_t field : {base.group_id, base.min_generation, base.total}) {
+    append_big_endian(output, field);
+  }
+}
+inline void append_counter_cell(ByteBuffer& output, const CounterShard& shard) {
+  output.push_back(kCounterPathTag);
+  append_big_endian(output, shard.group_id);
+  append_big_endian(output, shard.generation);
+  for (const uint64_t field : {shard.incarnation, shard.version, shard.total}) {
+    append_big_endian(output, field);
+  }
+}
+
+// Requires is_counter_base(base).
+inline bool is_replaced_by_base(const Cell& cell, const Cell& base) {
+  return cell.column_id == base.column_id && is_counter_shard(cell) &&
+         cell.path.starts_with(base.path) &&
+         decode_counter_shard(cell).generation < decode_counter_base(base).min_generation;
+}
+
+// `cells` are the merged live cells of one counter.
+inline uint64_t sum_counter_cells(std::span<const Cell> cells) {
+  uint64_t sum = 0;
+  for (const Cell& cell : cells) {
+    if (cell.value.size() == kCounterValueSize) sum += load_big_endian<uint64_t>(&cell.value[8]);
+  }
+  return sum;
+}
+
+// A delta is an increment on its way to the replica that adds it to a shard. It is never stored.
+// Its value is a bigint, and its path is unique in its request, so that a merge keeps all deltas.
+inline constexpr size_t kCounterDeltaPathSize = 8;
+
+inline bool is_counter_delta(const Cell& cell) {
+  return cell.path.size() == kCounterDeltaPathSize && cell.value.size() == sizeof(uint64_t);
+}
+
+}  // namespace widecore

@@ -1,0 +1,214 @@
+#include "replication/counters/counter_leader.h"
+
+#include "base/logging.h"
+#include "model/timestamp_floors.h"
+
+namespace widecore::replication {
+namespace {
+
+// A request joins a batch only up to this size.
+constexpr size_t kMaxBatchBytes = 32_KiB;
+// Batches outlive the requests that time out, so admission control does not bound them.
+constexpr size_t kMaxQueuedBytes = 8_MiB;
+constexpr size_t kBatchOverheadBytes = 512;
+constexpr size_t kMaxConcurrentFoldCount = 16;
+constexpr Duration kFoldTimeout = 2s;
+
+}  // namespace
+
+Task<Result<>> CounterLeader::apply_deltas(Mutation mutation, RequestOptions options) {
+  if (queued_bytes_ >= kMaxQueuedBytes) {
+    co_return make_error(ErrorCode::overloaded, "over {} bytes of counter increments are queued",
+                         kMaxQueuedBytes);
+  }
+  request_count_.increment();
+  const auto [queue, is_idle] =
+      queues_.try_emplace({mutation.key.table_id, std::string(mutation.key.bytes)});
+  auto& batches = queue->second;
+  auto entry = std::ranges::find_if(batches, [&](const std::shared_ptr<Batch>& batch) {
+    return batch->options.consistency == options.consistency &&
+           batch->options.schema_epoch == options.schema_epoch &&
+           batch->partitions.size() + mutation.partition.size() <= kMaxBatchBytes;
+  });
+  if (entry == batches.end()) {
+    entry = batches.insert(entry, std::make_shared<Batch>());
+    (*entry)->options = {.consistency = options.consistency,
+                         .deadline = options.deadline,
+                         .creation_time = options.creation_time,
+                         .schema_epoch = options.schema_epoch};
+    queued_bytes_ += kBatchOverheadBytes;
+  }
+  const std::shared_ptr<Batch> batch = *entry;
+  batch->options.deadline = std::max(batch->options.deadline, options.deadline);
+  batch->options.creation_time = std::min(batch->options.creation_time, options.creation_time);
+  queued_bytes_ -= batch->partitions.size();
+  append_sized_bytes(batch->partitions, mutation.partition);
+  queued_bytes_ += batch->partitions.size();
+  if (is_idle) spawn(SchedulingClass::write, run_rounds(queue, mutation.key.token));
+  if (co_await batch->is_finished.wait_until(options.deadline)) co_return batch->status;
+  co_return std::unexpected(
+      Error{ErrorCode::timeout,
+            fmt::format("the increment did not reach consistency level {} before the deadline",
+                        get_consistency_level_name(options.consistency)),
+            {.required = 1}});
+}
+
+// A shard continues from its last version in the local store, so it ends when that may be lost.
+CounterWriter CounterLeader::get_writer(TableId table_id) {
+  if (std::exchange(discard_count_, store_.get_discard_count()) != discard_count_) incarnation_ = 0;
+  while (incarnation_ == 0) incarnation_ = get_random()();
+  // With the table id, a restore into another table brings no shards of its writers.
+  return {
+      compute_hash(cluster_.get_metadata()->get_local_node().host_id.view(), table_id.get_value()),
+      incarnation_};
+}
+
+// A total repeats earlier increments, so it must not arrive after a tombstone that covers them has
+// been purged. The timestamp floor ensures that for a shard above it. An older shard may continue
+// while every tombstone that can be purged before the cutoff refuses this write is before the
+// horizon, because the round has then read it.
+CounterSet::TimestampBounds CounterLeader::get_timestamp_bounds(const TableSchema& table,
+                                                                Token token,
+                                                                WallSeconds creation_time) const {
+  // A read may omit tombstones from before the horizon. Their timestamps are below this offset.
+  constexpr Timestamp kHorizonOffset = 2'000'000;
+  const Timestamp floor =
+      cluster_.get_metadata()->get_schema().timestamp_floors->get_write_floor(table);
+  const int64_t horizon =
+      local_replica_.get_purge_hooks().get_cleanup_rule(table.table_id, token).replicated_horizon;
+  const bool knows_purgeable_tombstones = horizon + table.options.gc_grace_seconds >= creation_time;
+  return {std::max(floor + 1, horizon * 1'000'000 + kHorizonOffset),
+          knows_purgeable_tombstones ? kMissingTimestamp : floor + 1};
+}
+
+Result<std::shared_ptr<const ReplicaMap>> CounterLeader::find_replica_map(const PartitionKey& key) {
+  std::shared_ptr<const ReplicaMap> map = directory_.find_replica_map(key.table_id);
+  if (map == nullptr) {
+    return make_error(ErrorCode::stale_metadata, "table id {} was dropped or truncated",
+                      key.table_id);
+  }
+  if (!directory_.is_local_node_replica(*map, key.token)) {
+    return make_error(ErrorCode::not_ready, "the node is no replica of token {}", key.token);
+  }
+  return map;
+}
+
+Task<> CounterLeader::run_rounds(Queues::iterator queue, Token token) {
+  const PartitionKey key{queue->first.first, token, queue->first.second};
+  for (auto& batches = queue->second; !batches.empty();) {
+    const std::shared_ptr<Batch> batch = std::move(batches.front());
+    batches.pop_front();
+    round_count_.increment();
+    batch->status = co_await run_round(key, *batch);
+    batch->is_finished.set();
+    // The next round must read what this one has sent to any replica.
+    if (!batch->status && batch->status.error().may_be_applied()) {
+      co_await local_replica_.wait_until_synced();
+    }
+    queued_bytes_ -= kBatchOverheadBytes + batch->partitions.size();
+    co_await yield_if_needed();
+  }
+  queues_.erase(queue);
+}
+
+Task<Result<>> CounterLeader::read_counters(const PartitionKey& key, const RequestOptions& options,
+                                            bool is_local, CounterSet& counters) {
+  const ByteBuffer ranges = co_await counters.encode_ranges();
+  ReadCommand command{.key = key, .slice = {.ranges = ranges}, .now = options.creation_time};
+  ByteBuffer unread_ranges;
+  for (bool has_more = true; has_more;) {
+    CO_ASSIGN_OR_RETURN(const auto map, find_replica_map(key));
+    ReadResult result;
+    if (!is_local) {
+      CO_ASSIGN_OR_RETURN(result, co_await reads_.coordinate_read(*map, command, options));
+    } else if (!local_replica_.try_read_cached(command, result)) {
+      const ReadRequest request{.command = command,
+                                .versions = {map->get_version(), options.schema_epoch}};
+      CO_ASSIGN_OR_RETURN(result, co_await local_replica_.read_partition(request));
+    }
+    co_await counters.add_stored_data(std::move(result.partition));
+    unread_ranges.clear();
+    has_more = result.has_more &&
+               intersect_ranges(ranges, {.start = result.resume_position}, unread_ranges);
+    command.slice.ranges = unread_ranges;
+  }
+  co_return {};
+}
+
+// The local replica has the totals of `writer`, and the others may have deletions that it lacks.
+Task<Result<>> CounterLeader::read_all_versions(const PartitionKey& key, RequestOptions options,
+                                                CounterSet& counters, CounterWriter& writer) {
+  CO_ASSIGN_OR_RETURN(const auto map, find_replica_map(key));
+  ReplicaPlan plan;
+  CO_RETURN_IF_ERROR(planner_.plan_request(*map, key, options, Operation::write, plan));
+  if (counters.is_empty()) co_return {};
+  CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/true, counters));
+  // If the store has discarded data during the read, this is a new incarnation, without shards.
+  writer = get_writer(key.table_id);
+  if (is_single_replica_level(options.consistency)) co_return {};
+  options.has_blocking_read_repair = false;
+  co_return co_await read_counters(key, options, /*is_local=*/false, counters);
+}
+
+Task<Result<>> CounterLeader::run_round(PartitionKey key, const Batch& batch) {
+  CounterSet counters;
+  for (ByteReader reader(batch.partitions); !reader.is_at_end();) {
+    co_await counters.add_deltas(reader.read_sized_bytes());
+  }
+  RequestOptions options = batch.options;
+  // The horizon must be from before the read.
+  CO_RETURN_IF_ERROR(find_replica_map(key));
+  const CounterSet::TimestampBounds bounds =
+      get_timestamp_bounds(*directory_.find_table(key.table_id), key.token, options.creation_time);
+  CounterWriter writer;
+  if (Result<> status = co_await read_all_versions(key, options, counters, writer); !status) {
+    status.error().outcome = WriteOutcome::not_applied;
+    co_return status;
+  }
+  const ByteBuffer partition = co_await counters.encode_totals(writer, bounds);
+  CO_ASSIGN_OR_RETURN(const auto map, find_replica_map(key));
+  options.requires_local_replica = true;
+  CO_RETURN_IF_ERROR(co_await writes_.coordinate_write(*map, {key, partition}, options));
+  if (counters.needs_fold() && can_start_fold(*map, key)) {
+    CounterSet keys = co_await counters.copy_keys();
+    spawn(run_fold({key.table_id, std::string(key.bytes)}, key.token, std::move(keys), writer,
+                   batch.options));
+  }
+  co_return {};
+}
+
+bool CounterLeader::can_start_fold(const ReplicaMap& replica_map, const PartitionKey& key) {
+  ReplicaPlan plan;
+  return folding_partitions_.size() < kMaxConcurrentFoldCount &&
+         !folding_partitions_.contains({key.table_id, std::string(key.bytes)}) &&
+         replica_map.get_next_placement() == nullptr &&
+         directory_.plan_request(replica_map, key.token, ConsistencyLevel::all, Operation::read,
+                                 plan);
+}
+
+Task<> CounterLeader::run_fold(PartitionId partition, Token token, CounterSet counters,
+                               CounterWriter writer, RequestOptions options) {
+  folding_partitions_.insert(partition);
+  options.consistency = ConsistencyLevel::all;
+  options.deadline = get_monotonic_time() + kFoldTimeout;
+  const Result<> status =
+      co_await fold_shards({partition.first, token, partition.second}, counters, writer, options);
+  // A later increment tries again.
+  if (!status) log_debug("the fold of token {} has failed: {}", token, status.error().message);
+  folding_partitions_.erase(partition);
+}
+
+// The blocking read repair leaves the current shards of `writer` on all replicas.
+Task<Result<>> CounterLeader::fold_shards(PartitionKey key, CounterSet& counters,
+                                          CounterWriter writer, RequestOptions options) {
+  CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/false, counters));
+  // A later incarnation may have chosen its generation before the repair.
+  if (get_writer(key.table_id) != writer) co_return {};
+  const ByteBuffer partition = co_await counters.encode_fold(writer);
+  if (parse_partition(partition).is_empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto map, find_replica_map(key));
+  fold_count_.increment();
+  co_return co_await writes_.coordinate_write(*map, {key, partition}, options);
+}
+
+}  // namespace widecore::replication

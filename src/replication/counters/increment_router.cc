@@ -1,0 +1,81 @@
+#include "replication/counters/increment_router.h"
+
+#include "replication/messages/forwarded_request.h"
+
+namespace widecore::replication {
+namespace {
+
+// Whether a leader has applied nothing, for a reason that another one may not have.
+bool can_try_next_replica(const Result<>& status) {
+  if (status || status.error().may_be_applied()) return false;
+  const ErrorCode code = status.error().code;
+  return code != ErrorCode::stale_metadata && code != ErrorCode::invalid_argument &&
+         code != ErrorCode::overloaded && code != ErrorCode::rate_limited;
+}
+
+}  // namespace
+
+Task<Result<>> IncrementRouter::route_deltas(const ReplicaMap& replica_map, Mutation mutation,
+                                             RequestOptions options) {
+  Result<> status = std::unexpected(
+      Error{ErrorCode::unavailable, "no live replica can lead the increment", {.required = 1}});
+  if (directory_.is_local_node_replica(replica_map, mutation.key.token)) {
+    hot_keys_.classify_request(mutation.key, /*is_write=*/true);
+    status = co_await leader_.apply_deltas(mutation, options);
+    if (!can_try_next_replica(status) || get_cached_time() >= options.deadline) co_return status;
+  }
+  if (replica_map.get_next_placement() != nullptr) {
+    co_await planner_.wait_for_admitted_nodes(replica_map, mutation.key.token, options);
+  }
+  ReplicaPlan plan;
+  CO_RETURN_IF_ERROR(
+      planner_.plan_request(replica_map, mutation.key, options, Operation::write, plan));
+  ReplicaPlan targets = make_forwarding_plan(replica_map, plan, mutation.key.token);
+  const auto get_cost = [](const PlannedReplica& target) {
+    return std::pair(!target.is_in_local_datacenter, target.is_behind);
+  };
+  while (!targets.replicas.empty()) {
+    auto* const best = std::ranges::min_element(targets.replicas, {}, get_cost);
+    const PlannedReplica target = *best;
+    targets.replicas.erase(best);
+    if (!target.is_live) continue;
+    status = co_await send_deltas(target, replica_map, mutation, options);
+    if (!can_try_next_replica(status) || get_cached_time() >= options.deadline) break;
+  }
+  co_return status;
+}
+
+Task<Result<>> IncrementRouter::accept_deltas(const ReplicaMap& replica_map, Mutation mutation,
+                                              RequestOptions options) {
+  if (!directory_.is_local_node_replica(replica_map, mutation.key.token)) {
+    return route_deltas(replica_map, mutation, options);
+  }
+  hot_keys_.classify_request(mutation.key, /*is_write=*/true);
+  return leader_.apply_deltas(mutation, options);
+}
+
+Task<Result<>> IncrementRouter::send_deltas(const PlannedReplica& target,
+                                            const ReplicaMap& replica_map, Mutation mutation,
+                                            RequestOptions options) {
+  ByteBuffer encoded;
+  append_mutation(encoded, mutation);
+  // The leader gives up first, so that its error reaches the client.
+  const ForwardedRequest request{.consistency = options.consistency,
+                                 .timeout = (options.deadline - get_monotonic_time()) / 16 * 15,
+                                 .is_write = true,
+                                 .creation_time = options.creation_time,
+                                 .placement_version = replica_map.get_version(),
+                                 .operation = encoded,
+                                 .schema_epoch = options.schema_epoch};
+  Result<ByteBuffer> response = co_await rpc_.call_raw(
+      *target.replica->get_remote_endpoint(), kIncrementVerb, serialize(request), options.deadline);
+  if (!response) {
+    gate_.follow_refusal(*target.replica, response.error());
+    co_return std::unexpected(std::move(response.error()));
+  }
+  const Bytes outcome = *response;
+  if (outcome.starts_with(static_cast<char>(ForwardedOutcome::success))) co_return {};
+  co_return std::unexpected(rpc::parse_error(outcome.substr(outcome.empty() ? 0 : 1)));
+}
+
+}  // namespace widecore::replication

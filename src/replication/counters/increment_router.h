@@ -1,0 +1,40 @@
+#pragma once
+
+#include "replication/counters/counter_leader.h"
+
+namespace widecore::replication {
+
+// Passes the deltas of a request to one replica, which becomes their leader. Deltas are not
+// idempotent, so unlike Forwarder it never hedges, and it asks another replica only after an
+// explicit refusal. The contracts are those of Coordinator::write(). One instance per core.
+class IncrementRouter {
+ public:
+  IncrementRouter(rpc::RpcService& rpc, ReplicaDirectory& directory, RequestGate& gate,
+                  RequestPlanner& planner, HotKeyMonitor& hot_keys, CounterLeader& leader)
+      : rpc_(rpc),
+        directory_(directory),
+        gate_(gate),
+        planner_(planner),
+        hot_keys_(hot_keys),
+        leader_(leader) {}
+
+  // For a client's request. It prefers the local replica.
+  Task<Result<>> route_deltas(const ReplicaMap& replica_map, Mutation mutation,
+                              RequestOptions options);
+  // For a request from another node. A replica does not pass it on.
+  Task<Result<>> accept_deltas(const ReplicaMap& replica_map, Mutation mutation,
+                               RequestOptions options);
+
+ private:
+  Task<Result<>> send_deltas(const PlannedReplica& target, const ReplicaMap& replica_map,
+                             Mutation mutation, RequestOptions options);
+
+  rpc::RpcService& rpc_;
+  ReplicaDirectory& directory_;
+  RequestGate& gate_;
+  RequestPlanner& planner_;
+  HotKeyMonitor& hot_keys_;
+  CounterLeader& leader_;
+};
+
+}  // namespace widecore::replication

@@ -1,0 +1,154 @@
+"""Checks that each increment of a counter counts as often as its response allows.
+
+Each increment of a counter adds another power of 4, so each digit of the value in base 4 tells how
+often one increment has counted. No driver is used, so nothing is retried.
+"""
+
+import itertools
+import math
+import random
+import threading
+import time
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from typing import Self
+
+from cassandra.cluster import Session
+
+from faults.client import classify_response, complete_handshake
+from faults.final_scan import scan_at_all
+from faults.history import Outcome
+from harness.cluster import create_keyspace
+from harness.frames import Frame, Opcode, RawConnection, make_query_frame
+
+TABLE = "counters.totals"
+DIGIT_COUNT = 31
+PARTITION_COUNT = 8
+# So many counters are in use at once that most outlive a restart.
+ACTIVE_COUNTER_COUNT = 400
+CLIENT_TIMEOUT_S = 15
+
+
+@dataclass
+class Request:
+    start: float
+    end: float = math.inf
+    outcome: Outcome = Outcome.UNKNOWN
+    error: str = ""
+
+
+@dataclass(frozen=True)
+class Read:
+    counter: int
+    value: int
+    start: float
+    end: float = math.inf
+
+
+def get_delta(index: int) -> int:
+    """The deltas descend, so that a stale total is not hidden by a larger one."""
+    return 1 << 2 * (DIGIT_COUNT - 1 - index)
+
+
+def find_violation(increments: Sequence[Request], read: Read) -> str | None:
+    if not 0 <= read.value < 4**DIGIT_COUNT or read.value % 4 ** (DIGIT_COUNT - len(increments)):
+        return f"{read} has an increment that was never sent"
+    for digit, request in enumerate(increments):
+        count = read.value // get_delta(digit) % 4
+        may_count = request.outcome != Outcome.REFUSED and request.start < read.end
+        must_count = request.outcome == Outcome.OK and request.end < read.start
+        if request.outcome == Outcome.UNEXPECTED or not must_count <= count <= may_count:
+            return f"{read} counts increment {digit} {count} times: {request}"
+    return None
+
+
+def format_key(counter: int) -> str:
+    return f"bucket = {counter % PARTITION_COUNT} AND id = {counter}"
+
+
+class CounterLoad:
+    """Sends increments, batches and reads to each of `hosts` for the duration of a `with` block."""
+
+    def __init__(self, session: Session, hosts: Sequence[str]) -> None:
+        self._hosts = hosts
+        self._increments: dict[int, list[Request]] = {}
+        self._reads: list[Read] = []
+        self._active_counters = list(range(ACTIVE_COUNTER_COUNT))
+        self._new_counters = itertools.count(ACTIVE_COUNTER_COUNT)
+        self._lock, self._stop_event = threading.Lock(), threading.Event()
+        self._executor = ThreadPoolExecutor(len(hosts))
+        self._senders: list[Future[None]] = []
+        create_keyspace(session, "counters")
+        session.execute(
+            f"CREATE TABLE {TABLE} (bucket int, id int, total counter, PRIMARY KEY (bucket, id))"
+        )
+
+    def __enter__(self) -> Self:
+        self._senders = [self._executor.submit(self._send_bursts, host) for host in self._hosts]
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stop_event.set()
+        for sender in self._senders:
+            sender.result()
+
+    def count_outcomes(self) -> Counter[Outcome]:
+        with self._lock:
+            return Counter(each.outcome for row in self._increments.values() for each in row)
+
+    def list_violations(self, session: Session, final_time: float = math.inf) -> list[str]:
+        """The table must have each increment that was acknowledged before `final_time`."""
+        assert self.count_outcomes()[Outcome.OK] > 0 and self._reads
+        totals: Mapping[int, int] = dict(scan_at_all(session, f"SELECT id, total FROM {TABLE}"))
+        reads = self._reads + [
+            Read(key, totals.get(key, 0), final_time) for key in self._increments
+        ]
+        violations = (find_violation(self._increments.get(r.counter, []), r) for r in reads)
+        return list(itertools.islice(filter(None, violations), 10))
+
+    def _add_increment(self, request: Request) -> str:
+        with self._lock:
+            index = int(ACTIVE_COUNTER_COUNT * random.random() ** 3)
+            counter = self._active_counters[index]
+            increments = self._increments.setdefault(counter, [])
+            delta = get_delta(len(increments))
+            increments.append(request)
+            if len(increments) == DIGIT_COUNT:
+                self._active_counters[index] = next(self._new_counters)
+        return f"UPDATE {TABLE} SET total = total + {delta} WHERE {format_key(counter)};"
+
+    def _make_write_frame(self, request: Request, stream: int) -> Frame:
+        text = self._add_increment(request)
+        if random.random() < 0.2:
+            text = f"BEGIN COUNTER BATCH {text} {self._add_increment(request)} APPLY BATCH"
+        return replace(make_query_frame(text, level="QUORUM"), stream=stream)
+
+    def _send_burst(self, connection: RawConnection) -> None:
+        requests = [Request(time.monotonic()) for _ in range(random.choice([1, 4, 16]))]
+        frames = [self._make_write_frame(each, stream) for stream, each in enumerate(requests)]
+        connection.socket.sendall(b"".join(frame.encode() for frame in frames))
+        for _ in requests:
+            response = connection.read_frame()
+            request = requests[response.stream]
+            request.end = time.monotonic()
+            request.outcome, request.error = classify_response(response)
+
+    def _read_counter(self, connection: RawConnection) -> None:
+        counter, start = random.choice(self._active_counters), time.monotonic()
+        # The sum is 0 without a row, so the value always ends the response.
+        text = f"SELECT sum(total) FROM {TABLE} WHERE {format_key(counter)}"
+        response = connection.exchange_frame(make_query_frame(text, level="QUORUM"))
+        if response.opcode == Opcode.RESULT:
+            value = int.from_bytes(response.body[-8:], signed=True)
+            self._reads.append(Read(counter, value, start, time.monotonic()))
+
+    def _send_bursts(self, host: str) -> None:
+        while not self._stop_event.wait(0.05):
+            with suppress(OSError), RawConnection(host, timeout_s=CLIENT_TIMEOUT_S) as connection:
+                complete_handshake(connection)
+                while not self._stop_event.wait(random.uniform(0, 0.04)):
+                    self._send_burst(connection)
+                    self._read_counter(connection)

@@ -1,0 +1,98 @@
+"""Counters keep their promises through faults, and the checker of that can fail."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from cassandra import InvalidRequest
+
+from faults.counters import CounterLoad, Read, Request, find_violation, get_delta
+from faults.history import Outcome
+from faults.injection import (
+    block_links,
+    copy_data_directory,
+    kill_nodes,
+    list_links_between,
+    pause_node,
+    replace_data_directory,
+)
+from harness.cluster import (
+    ClusterOptions,
+    LocalCluster,
+    create_keyspace,
+    select_rows,
+    wait_for_transition,
+    wait_until,
+)
+from harness.releases import PREVIOUS_RELEASE, run_release_cluster, wait_until_upgraded
+
+
+def wait_for_increments(load: CounterLoad) -> None:
+    expected_count = load.count_outcomes()[Outcome.OK] + 300
+    wait_until(lambda: load.count_outcomes()[Outcome.OK] >= expected_count, "increments succeed")
+
+
+def test_increments_count_once_through_faults(
+    private_namespaces: None, start_cluster: Callable[[ClusterOptions], LocalCluster]
+) -> None:
+    settings = {"write_timeout_ms": 1000}
+    cluster = start_cluster(ClusterOptions(memory_per_core="128M", settings=settings))
+    first, second, third = cluster.nodes
+    with CounterLoad(cluster.open_session(), [node.address for node in cluster.nodes]) as load:
+        wait_for_increments(load)
+        with pause_node(third):
+            wait_for_increments(load)
+        with block_links(list_links_between([first], cluster.nodes)):
+            wait_for_increments(load)
+        second.kill_process()
+        old_disk = copy_data_directory(second)
+        cluster.start_node(second)
+        for disk in (old_disk, None):
+            wait_for_increments(load)
+            second.kill_process()
+            replace_data_directory(second, disk)
+            cluster.start_node(second)
+            second.wait_until_recovered()
+        kill_nodes(cluster.nodes)
+        cluster.start_all_nodes()
+        wait_until(lambda: first.sum_metric("widecore_counter_folds_total") > 0, "a fold")
+        cluster.add_node()
+        wait_for_transition(cluster.nodes)
+        wait_for_increments(load)
+    print(load.count_outcomes())
+    assert not load.list_violations(cluster.open_session())
+
+
+def test_counter_tables_need_all_nodes_upgraded(tmp_path: Path) -> None:
+    create_table = "CREATE TABLE ks.t (k int PRIMARY KEY, total counter)"
+    with run_release_cluster(PREVIOUS_RELEASE, tmp_path, ClusterOptions(3, 1, "128M")) as cluster:
+        create_keyspace(cluster.open_session(), "ks")
+        for node in cluster.nodes:
+            with pytest.raises(InvalidRequest, match="counters"):
+                cluster.open_session(cluster.nodes[0]).execute(create_table)
+            cluster.close_sessions()
+            cluster.stop_node_safely(node)
+            cluster.start_node(node)
+        wait_until_upgraded(cluster)
+        session = cluster.open_session()
+        session.execute(create_table)
+        session.execute("UPDATE ks.t SET total = total + 2 WHERE k = 1")
+        assert select_rows(session, "SELECT total FROM ks.t") == [(2,)]
+
+
+@pytest.mark.parametrize(
+    ("outcome", "end", "allowed_values"),
+    [
+        (Outcome.OK, 1, {1}),
+        (Outcome.OK, 3, {0, 1}),
+        (Outcome.UNKNOWN, 1, {0, 1}),
+        (Outcome.REFUSED, 1, {0}),
+        (Outcome.UNEXPECTED, 1, set()),
+    ],
+)
+def test_checker_judges_one_increment(outcome: Outcome, end: int, allowed_values: set[int]) -> None:
+    increments = [Request(0, end, outcome)]
+    for value in range(-1, 6):
+        violation = find_violation(increments, Read(0, value * get_delta(0), start=2, end=4))
+        assert (violation is None) == (value in allowed_values), violation
+    assert find_violation(increments, Read(0, get_delta(1), start=2, end=4))

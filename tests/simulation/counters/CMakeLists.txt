@@ -1,0 +1,1 @@
+add_widecore_test(counters widecore_simulation_framework)

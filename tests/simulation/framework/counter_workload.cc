@@ -1,0 +1,260 @@
+#include "simulation/framework/counter_workload.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/logging.h"
+#include "client/result_set.h"
+#include "cluster/cluster_service.h"
+#include "protocol/request.h"
+#include "runtime/unix_time.h"
+#include "simulation/framework/reply_checks.h"
+#include "simulation/framework/statements.h"
+
+namespace widecore::simulation {
+namespace {
+
+constexpr std::string_view kCounterTable = "counters";
+constexpr size_t kDigitCount = 31;
+constexpr int kActiveRowCount = 3;
+constexpr int kRequestsPerBurst = 12;
+constexpr int kRequestsPerStep = 4;
+constexpr Duration kPollInterval = 5ms;
+constexpr double kIdleRequestProbability = 0.01;
+
+// The deltas descend, so that of two totals with one version, the one with the earlier delta wins.
+uint64_t get_delta(size_t index) { return uint64_t{1} << 2 * (kDigitCount - 1 - index); }
+
+}  // namespace
+
+Task<bool> CounterWorkload::create_table() {
+  const std::string text = fmt::format(
+      "CREATE TABLE IF NOT EXISTS {}.{} (partition_key int, row_key int, total counter, PRIMARY "
+      "KEY (partition_key, row_key)) WITH max_write_age_seconds = 0 AND gc_grace_seconds = {}",
+      kKeyspace, kCounterTable, settings_.gc_grace_seconds);
+  co_return (co_await send_query(0, text, ConsistencyLevel::quorum)).message.has_value();
+}
+
+size_t CounterWorkload::draw_node() const {
+  const std::vector<size_t> nodes = cluster_.list_active_nodes();
+  return nodes[get_random().draw_below(nodes.size())];
+}
+
+void CounterWorkload::start_monitoring() {
+  cluster_.get_client_machine().spawn_task([this] { return monitor_nodes(); });
+}
+
+void CounterWorkload::start_requests(Duration window) {
+  cluster_.get_client_machine().spawn_task([this, window]() -> Task<> {
+    for (int count = 0; count < kRequestsPerBurst; ++count) {
+      spawn(run_request(draw_node(), Duration(get_random().draw_below(window.count()))));
+    }
+    co_return;
+  });
+}
+
+Task<> CounterWorkload::monitor_nodes() {
+  std::map<size_t, std::pair<MetadataEpoch, bool>> states;
+  while (is_monitoring_) {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (!cluster_.is_serving(node)) {
+        states.erase(node);
+        continue;
+      }
+      const std::pair state(
+          cluster_.get_first_core(node).cluster->get_metadata()->get_topology().epoch,
+          cluster_.has_recovered(node));
+      if (std::exchange(states[node], state) == state) continue;
+      for (int count = 0; count < kRequestsPerStep; ++count) {
+        spawn(run_request(node, draw_duration(get_random(), 100us, 500ms)));
+      }
+    }
+    if (get_random().draw_bool(kIdleRequestProbability)) spawn(run_request(draw_node(), {}));
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+CounterWorkload::Request& CounterWorkload::add_request() {
+  const bool is_quorum = get_random().draw_bool(settings_.quorum_fraction);
+  return requests_.emplace_back(
+      is_quorum ? ConsistencyLevel::quorum
+                : draw_element(get_random(), {ConsistencyLevel::one, ConsistencyLevel::all}),
+      get_simulation_time());
+}
+
+std::string CounterWorkload::add_increment(Request& request) {
+  const int partition = draw_element(get_random(), {0, 0, 0, 1, 2});
+  auto& rows = partitions_[partition].increments;
+  size_t row = 0;
+  for (uint64_t skip_count = get_random().draw_below(kActiveRowCount);; ++row) {
+    if (row == rows.size()) rows.emplace_back();
+    if (rows[row].size() < kDigitCount && skip_count-- == 0) break;
+  }
+  const uint64_t delta = get_delta(rows[row].size());
+  rows[row].push_back(&request);
+  return fmt::format(
+      "UPDATE {}.{} SET total = total {}{} WHERE partition_key = {} AND row_key = {}", kKeyspace,
+      kCounterTable, get_random().draw_bool(0.5) ? "+ " : "- -", delta, partition, row);
+}
+
+std::string CounterWorkload::add_deletion(const Request& request) {
+  const int partition = draw_element(get_random(), {0, 1, 1});
+  const int row_count = static_cast<int>(partitions_[partition].increments.size());
+  const int row = std::max<int>(0, row_count - 1 - get_random().draw_below(kActiveRowCount));
+  Deletion deletion{row, row, &request};
+  std::string condition = fmt::format(" AND row_key = {}", row);
+  const uint64_t kind = get_random().draw_below(4);
+  if (kind == 0) {
+    deletion = {0, INT32_MAX, &request};
+    condition.clear();
+  } else if (kind == 1) {
+    deletion.last_row = INT32_MAX;
+    condition = fmt::format(" AND row_key >= {}", row);
+  }
+  partitions_[partition].deletions.push_back(deletion);
+  return fmt::format("DELETE {}FROM {}.{} WHERE partition_key = {}{}", kind == 2 ? "total " : "",
+                     kKeyspace, kCounterTable, partition, condition);
+}
+
+Task<> CounterWorkload::run_request(size_t node, Duration delay) {
+  co_await sleep_for(delay);
+  Random& random = get_random();
+  if (random.draw_bool(0.3)) {
+    co_await run_read(node, draw_element(random, {0, 0, 0, 1, 2}),
+                      draw_element(random, {ConsistencyLevel::one, ConsistencyLevel::quorum,
+                                            ConsistencyLevel::quorum, ConsistencyLevel::quorum}));
+    co_return;
+  }
+  Request& request = add_request();
+  const auto add_statement = [&] {
+    return random.draw_bool(settings_.delete_fraction / 8) ? add_deletion(request)
+                                                           : add_increment(request);
+  };
+  std::string text = add_statement();
+  if (random.draw_bool(0.2)) {
+    text = fmt::format("BEGIN COUNTER BATCH {}; {} APPLY BATCH", text, add_statement());
+  }
+  co_await run_write(node, request, std::move(text));
+}
+
+Task<DirectReply> CounterWorkload::send_query(size_t node, std::string text,
+                                              ConsistencyLevel consistency) {
+  protocol::QueryRequest query{text, {.consistency = consistency}};
+  if (get_random().draw_bool(0.5)) query.parameters.default_timestamp = get_wall_microseconds();
+  ByteBuffer frame;
+  protocol::append_request_frame(frame, 0, query);
+  const Duration start_time = get_simulation_time();
+  DirectReply reply = co_await send_direct_request(cluster_.get_machine(node).get_address(),
+                                                   std::move(frame), 3 * settings_.request_timeout);
+  log_debug("node{} got {} at {} at {:.6f}: {}", node, text,
+            get_consistency_level_name(consistency), to_seconds(start_time),
+            reply.message ? "acknowledged" : reply.message.error().message);
+  co_return reply;
+}
+
+Task<bool> CounterWorkload::run_write(size_t node, Request& request, std::string text) {
+  const DirectReply reply = co_await send_query(node, text, request.consistency);
+  if (reply.message) {
+    request.acknowledgement_time = reply.end_time;
+    co_return true;
+  }
+  const Error& error = reply.message.error();
+  // A delayed request can be below the timestamp floor, and any can be ahead of a stepped clock.
+  if (!error.message.contains("timestamp floor") &&
+      !(settings_.has_fault(FaultKind::clock_step) && error.message.contains("in the future"))) {
+    record_verdict(check_error_code(error));
+  }
+  request.is_rejected = is_rejection(error.code);
+  if (request.is_rejected && request.is_visible) {
+    record_verdict(make_error(ErrorCode::internal, "{} is visible, but was rejected: {}", text,
+                              error.message));
+  }
+  if (!reply.write_type.empty() && reply.write_type != "COUNTER" && !text.starts_with("DELETE")) {
+    record_verdict(
+        make_error(ErrorCode::internal, "{} has the write type {}", text, reply.write_type));
+  }
+  co_return false;
+}
+
+Task<bool> CounterWorkload::run_read(size_t node, int partition, ConsistencyLevel consistency) {
+  Request read{consistency, get_simulation_time()};
+  DirectReply reply =
+      co_await send_query(node,
+                          fmt::format("SELECT row_key, total FROM {}.{} WHERE partition_key = {}",
+                                      kKeyspace, kCounterTable, partition),
+                          consistency);
+  if (!reply.message) {
+    record_verdict(check_error_code(reply.message.error()));
+    co_return false;
+  }
+  const client::ResultSet rows = client::ResultSet::decode(std::move(*reply.message)).value();
+  std::vector<uint64_t> values(partitions_[partition].increments.size());
+  for (size_t index = 0; index < rows.get_row_count(); ++index) {
+    values.at(client::decode_integer<int32_t>(rows.get_row(index)[0]).value()) =
+        client::decode_integer<int64_t>(rows.get_row(index)[1]).value();
+  }
+  for (size_t row = 0; row < values.size(); ++row) {
+    record_verdict(check_counter(partition, static_cast<int>(row), values[row], read));
+  }
+  co_return true;
+}
+
+Result<> CounterWorkload::check_counter(int partition, int row, uint64_t value,
+                                        const Request& read) {
+  const std::vector<Request*>& increments = partitions_[partition].increments[row];
+  const auto report_violation = [&](size_t digit, std::string_view violation) {
+    return make_error(ErrorCode::internal,
+                      "a read at {} at {:.6f} returns {:#x} for counter {} of partition {}: the "
+                      "increment by {} {}",
+                      get_consistency_level_name(read.consistency), to_seconds(read.start_time),
+                      value, row, partition, get_delta(digit), violation);
+  };
+  const bool has_unsent_digit =
+      increments.empty() ? value != 0 : value % get_delta(increments.size() - 1) != 0;
+  if (has_unsent_digit || value / get_delta(0) > 3) {
+    return report_violation(0, "is beside a digit that was never sent");
+  }
+  for (size_t digit = 0; digit < increments.size(); ++digit) {
+    Request& increment = *increments[digit];
+    const uint64_t count = value / get_delta(digit) % 4;
+    increment.is_visible |= count != 0;
+    if (count > 1) return report_violation(digit, "counts more than once");
+    if (count == 1 && increment.is_rejected) return report_violation(digit, "was rejected");
+    if (read.consistency == ConsistencyLevel::one) continue;
+    bool may_be_deleted = false;
+    for (const auto& [first_row, last_row, deletion] : partitions_[partition].deletions) {
+      if (row < first_row || row > last_row || deletion->is_rejected) continue;
+      may_be_deleted |= !deletion->precedes_at_quorum(increment.start_time);
+      // Timestamps decide, so this holds only if the clocks cannot have reversed the order.
+      if (count == 1 && deletion->precedes_at_quorum(read.start_time) &&
+          !settings_.has_fault(FaultKind::clock_step) &&
+          increment.acknowledgement_time < deletion->start_time - 2 * settings_.max_clock_skew) {
+        return report_violation(digit, "was deleted");
+      }
+    }
+    if (count == 0 && !may_be_deleted && increment.precedes_at_quorum(read.start_time)) {
+      return report_violation(digit, "is lost");
+    }
+  }
+  return {};
+}
+
+Task<bool> CounterWorkload::access_all_counters() {
+  bool has_succeeded = true;
+  for (const size_t node : cluster_.list_active_nodes()) {
+    Request& request = add_request();
+    has_succeeded &= co_await run_write(node, request, add_increment(request));
+  }
+  for (int partition = 0; partition < kPartitionCount; ++partition) {
+    has_succeeded &= co_await run_read(draw_node(), partition, ConsistencyLevel::all);
+  }
+  co_return has_succeeded;
+}
+
+void CounterWorkload::record_verdict(const Result<>& verdict) {
+  if (verdict_) verdict_ = verdict;
+}
+
+}  // namespace widecore::simulation

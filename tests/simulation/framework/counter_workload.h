@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <vector>
+
+#include "model/consistency_level.h"
+#include "simulation/framework/direct_request.h"
+#include "simulation/framework/simulated_cluster.h"
+
+namespace widecore::simulation {
+
+// Increments, deletes and reads counters through single nodes. Each increment of a counter adds
+// another power of 4, so each digit of its value in base 4 tells how often one increment has
+// counted. Ownership: core 0 of the client machine, except for the start_ and get_ functions.
+class CounterWorkload {
+ public:
+  CounterWorkload(SimulatedCluster& cluster, const Settings& settings)
+      : cluster_(cluster), settings_(settings) {}
+
+  Task<bool> create_table();
+  // From now on, requests also go to each node that has just started to serve or has changed its
+  // topology, and at a low rate to random nodes.
+  void start_monitoring();
+  void stop_monitoring() { is_monitoring_ = false; }
+  // Requests to random nodes, which start within `window`.
+  void start_requests(Duration window);
+  // Increments through every node, and reads all counters at ALL. Returns whether all succeeded.
+  Task<bool> access_all_counters();
+
+  // The first violated promise.
+  const Result<>& get_verdict() const { return verdict_; }
+
+ private:
+  static constexpr int kPartitionCount = 3;
+
+  struct Request {
+    ConsistencyLevel consistency = ConsistencyLevel::quorum;
+    Duration start_time{};
+    Duration acknowledgement_time = Duration::max();
+    bool is_rejected = false;
+    bool is_visible = false;  // A read has returned one of its increments.
+
+    bool precedes_at_quorum(Duration time) const {
+      return consistency != ConsistencyLevel::one && acknowledgement_time < time;
+    }
+  };
+  struct Deletion {
+    int first_row = 0;
+    int last_row = 0;
+    const Request* request = nullptr;
+  };
+  struct Partition {
+    // By row and by the index of the digit.
+    std::vector<std::vector<Request*>> increments;
+    std::vector<Deletion> deletions;
+  };
+
+  size_t draw_node() const;
+  Request& add_request();
+  std::string add_increment(Request& request);
+  std::string add_deletion(const Request& request);
+  Task<> monitor_nodes();
+  Task<> run_request(size_t node, Duration delay);
+  Task<DirectReply> send_query(size_t node, std::string text, ConsistencyLevel consistency);
+  Task<bool> run_write(size_t node, Request& request, std::string text);
+  Task<bool> run_read(size_t node, int partition, ConsistencyLevel consistency);
+  Result<> check_counter(int partition, int row, uint64_t value, const Request& read);
+  void record_verdict(const Result<>& verdict);
+
+  SimulatedCluster& cluster_;
+  const Settings& settings_;
+  std::deque<Request> requests_;
+  std::array<Partition, kPartitionCount> partitions_;
+  bool is_monitoring_ = true;
+  Result<> verdict_;
+};
+
+}  // namespace widecore::simulation
