@@ -43,7 +43,7 @@ All are single runs, as disk reads per lookup.
 | The same machine, consecutive runs on other data | | 0.25 | 0.23 |
 
 The first run with the sample also had errors and many late reads, which adds disk reads. In the second row, 25,000 operations/s per core had 11.6% late reads with the sample and 3.6% with the vote, so **both failed**.
-The bypass was not measured on real processes.
+On real processes, the bypass was compared only without an earlier outage, where it cost almost nothing: 0.206 disk reads per lookup against 0.204.
 
 The fetch itself now needs one coroutine instead of five. A profile had put those frames at about 0.35 us per operation; the gain was not timed by itself.
 

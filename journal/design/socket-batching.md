@@ -203,8 +203,15 @@ The closing batch now waits for those reads, in a second pass over the tasks tha
 | Before | 4,684 | 4,049 | 3,737 | 3,463 | 3,253 |
 | After | 4,261 | 3,483 | 2,970 | 2,560 | 2,045 |
 
-The longest latency did not rise at any of these rates. By calculation, the change saves up to 0.1 sends and 0.8 us per operation at the fleet's peak. **That was not confirmed on real processes:** both runs of the change alone
-on the benchmark machine had over 1% steal time.
+The longest latency did not rise at any of these rates. The calculated gain at the fleet's peak was up to 0.1 sends and 0.8 us per operation. **Real processes showed half of those sends, and no gain in CPU time that exceeds the noise.**
+Two clusters of six nodes ran side by side on the benchmark machine, three times. The second also had the [bypass of leftover copies](local-copies.md#copies-that-an-outage-leaves).
+
+| Load per core | CPU per operation before, us | After | Sends per operation before, after |
+|---|---|---|---|
+| 28,000, C++ client | 30.5, 29.0, 28.5 | 29.6, 29.5, 29.2 | 1.33, 1.28 |
+| 22,000, stock routing, 0.4 to 1.1% steal time | 40.1, 40.1, 38.6 | 39.5, 39.4, 38.4 | |
+
+A core that saves work also shortens its intervals, which probably took back a part. The changed functions had no compiler profile.
 
 ## Links that carry reads in both directions
 

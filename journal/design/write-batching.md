@@ -66,3 +66,15 @@ at 16,000 operations/s, and 0.62 were measured. So only a longer interval or few
 | Each node is preferred in only one of its two groups | 16 links with checks instead of 24 for twelve nodes, but with the links that carry only writes, about 53 sends per interval instead of 48 |
 | The third replica acknowledges late | It saves no send, and keeps writes pending for longer, so more reads compare digests |
 | Checkers announce their state without being asked | A read cannot know that an announcement is newer than its own start |
+
+## Shorter waits for writes: measured, not adopted
+
+Near the peak, write p99 is close to its limit of 10 ms. `write_batching_interval_us` 500 together with `min_sync_interval_us` 4,000 ran beside the defaults, on six nodes each at 28,000 operations/s per core.
+
+| | Defaults | Shorter waits |
+|---|---|---|
+| Write p99, ms | 7.1, 9.4, 8.7 | 6.3, 8.7, 8.1 |
+| Late reads, % | 0.10, 0.57, 0.43 | 0.33, 0.57, 0.58 |
+| CPU per operation, us | 29.9 | 30.1 |
+
+Writes gain 0.7 ms. The defaults stay, because reads were later in two runs of three, and because both clusters shared the disk, which hides the cost of the additional syncs.
