@@ -39,8 +39,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--cores-per-node", type=int, default=2, help="core count")
     add("--memory-per-core", default="1G", help="memory budget")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a server setting")
-    add("--server-cpus", default="0-5", help="one for each core")
-    add("--client-cpus", default="8-15", help="one for each thread of the benchmark")
+    add("--server-cpus", type=parse_cpu_list, default="0-5", help="one for each core")
+    add(
+        "--client-cpus",
+        type=parse_cpu_list,
+        default="8-15",
+        help="one for each thread of the benchmark",
+    )
     add("--connections", type=int, default=1, help="of each benchmark thread to each core")
     add("--stock-routing", action="store_true", help="use a random replica, and never hedge")
     add("--users", type=int, default=2_200_000, help="users of bid-lookup")
@@ -69,14 +74,18 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def parse_cpu_list(text: str) -> set[int]:
+def parse_cpu_list(text: str) -> frozenset[int]:
     ranges = [part.split("-") for part in text.split(",")]
-    return {cpu for bounds in ranges for cpu in range(int(bounds[0]), int(bounds[-1]) + 1)}
+    return frozenset(cpu for bounds in ranges for cpu in range(int(bounds[0]), int(bounds[-1]) + 1))
+
+
+def format_cpu_list(cpus: frozenset[int]) -> str:
+    return ",".join(map(str, sorted(cpus)))
 
 
 def leave_measured_cpus(arguments: argparse.Namespace) -> None:
     """This process and its admin commands would otherwise preempt the pinned threads."""
-    measured_cpus = parse_cpu_list(f"{arguments.server_cpus},{arguments.client_cpus}")
+    measured_cpus = arguments.server_cpus | arguments.client_cpus
     if spare_cpus := os.sched_getaffinity(0) - measured_cpus:
         os.sched_setaffinity(0, spare_cpus)
 
@@ -88,7 +97,7 @@ def start_cluster(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
         f"--cores-per-node={arguments.cores_per_node}",
         f"--memory-per-core={arguments.memory_per_core}",
         f"--address-prefix={cluster.address_prefix}",
-        f"--cpus={arguments.server_cpus}",
+        f"--cpus={format_cpu_list(arguments.server_cpus)}",
         *(f"--set={setting}" for setting in arguments.set),
     )
 
@@ -128,7 +137,7 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
         "bid-lookup",
         f"--hosts={cluster.get_host_list()}",
         f"--users={arguments.users}",
-        f"--cpus={arguments.client_cpus}",
+        f"--cpus={format_cpu_list(arguments.client_cpus)}",
         f"--connections={arguments.connections}",
         *(["--stock-routing"] if arguments.stock_routing else []),
     ]

@@ -12,6 +12,7 @@ from scenarios.traffic import ExtraTraffic
 
 @dataclass(frozen=True)
 class Options:
+    server_cpus: frozenset[int]
     rate: float
     event_s: int
     control_s: int

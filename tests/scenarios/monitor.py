@@ -2,6 +2,7 @@
 
 import re
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
@@ -33,12 +34,22 @@ def read_resident_bytes(node: Node) -> int:
     return int(match[1]) * 1024 if match else 0
 
 
+def read_cpu_ticks() -> dict[str, float]:
+    """Returns the machine's steal time, and its CPU time that was not idle, from /proc/stat."""
+    user, nice, system, _, _, irq, softirq, steal = map(
+        int, Path("/proc/stat").read_text().split()[1:9]
+    )
+    return {"steal_ticks": steal, "busy_ticks": user + nice + system + irq + softirq + steal}
+
+
 class Monitor:
     """Samples for the duration of a `with` block. It skips a node that does not answer."""
 
     def __init__(self, nodes: Sequence[Node]) -> None:
         # The increase of each counter, summed over the nodes.
         self.increases: Metrics = defaultdict(float)
+        # The values of `increases` at each sample, without histogram buckets.
+        self.cumulative_increases: list[dict[str, float]] = []
         self.peak_resident_bytes = 0
         # The highest heap size of a node, for each sample.
         self.allocated_bytes: list[float] = []
@@ -67,6 +78,10 @@ class Monitor:
                 self._sample_node(node)
         heap_sizes = [metrics["process_allocated_bytes"] for metrics in self._previous.values()]
         self.allocated_bytes.append(max(heap_sizes, default=0))
+        counters = {name: value for name, value in self.increases.items() if ":" not in name}
+        self.cumulative_increases.append(
+            {"time_s": time.monotonic(), **read_cpu_ticks(), **counters}
+        )
 
     def _sample_node(self, node: Node) -> None:
         self.peak_resident_bytes = max(self.peak_resident_bytes, read_resident_bytes(node))

@@ -21,6 +21,7 @@ class Recording:
     notes: dict[str, float]
     # During the event.
     increases: Metrics
+    cumulative_increases: list[dict[str, float]]
     allocated_bytes: list[float]
     peak_resident_bytes: int
 
@@ -103,6 +104,12 @@ def count_long_stalls(increases: Metrics) -> float:
     return increases["stall_seconds_count"] - increases["stall_seconds_bucket:0.001"]
 
 
+def compute_steal_share(samples: Sequence[dict[str, float]]) -> float:
+    first, last = samples[0], samples[-1]
+    busy_ticks = last["busy_ticks"] - first["busy_ticks"]
+    return (last["steal_ticks"] - first["steal_ticks"]) / max(busy_ticks, 1)
+
+
 def format_group(recording: Recording, group: str) -> str:
     seconds = select_groups(recording.seconds, [group])
     start, end = recording.event_start, recording.event_end
@@ -137,7 +144,8 @@ def format_report(recording: Recording, checks: Sequence[Check]) -> str:
             f" peak resident {recording.peak_resident_bytes >> 20} MiB,"
             f" heap {heap[0] / 2**20:.0f} to {max(heap) / 2**20:.0f} MiB,"
             f" slices over 150 us {100 * compute_long_slice_share(increases):.3f}%,"
-            f" stalls over 1 ms {count_long_stalls(increases):.0f}"
+            f" stalls over 1 ms {count_long_stalls(increases):.0f},"
+            f" steal {100 * compute_steal_share(recording.cumulative_increases):.2f}%"
             + "".join(f", {name} {value:g}" for name, value in recording.notes.items()),
         ]
     )

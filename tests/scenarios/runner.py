@@ -2,7 +2,14 @@
 
 import math
 
-from scenarios import background_work, differing_replicas, node_failures, overload, topology_changes
+from scenarios import (
+    background_work,
+    differing_replicas,
+    node_failures,
+    overload,
+    resource_shortages,
+    topology_changes,
+)
 from scenarios.context import Context, Scenario
 from scenarios.monitor import Monitor
 from scenarios.report import Recording, is_on_time
@@ -13,6 +20,7 @@ SCENARIOS = {
     **overload.SCENARIOS,
     **background_work.SCENARIOS,
     **node_failures.SCENARIOS,
+    **resource_shortages.SCENARIOS,
     **differing_replicas.SCENARIOS,
     **topology_changes.SCENARIOS,
 }
@@ -53,6 +61,7 @@ def record_scenario(name: str, context: Context) -> Recording:
         event_end - WARMUP_S,
         context.notes,
         monitor.increases,
+        monitor.cumulative_increases,
         monitor.allocated_bytes,
         monitor.peak_resident_bytes,
     )

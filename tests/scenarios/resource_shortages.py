@@ -1,0 +1,75 @@
+"""Scenarios in which all nodes have too little CPU time or disk capacity."""
+
+import time
+from contextlib import ExitStack
+
+from scenarios.context import Context, Scenario
+from scenarios.cpu_stalls import stall_cpus
+from scenarios.monitor import fetch_metrics
+from scenarios.report import Check, Recording
+from scenarios.throttling import throttle_disk
+
+DEMAND_SAMPLE_S = 3
+SERVED_DEMAND_SHARE = 0.88
+
+
+def measure_disk_read_rates(context: Context) -> list[float]:
+    """Returns the reads/s of each node."""
+
+    def count_reads() -> list[float]:
+        return [fetch_metrics(node)["sstable_disk_reads_total"] for node in context.cluster.nodes]
+
+    start_time, first_counts = time.monotonic(), count_reads()
+    time.sleep(DEMAND_SAMPLE_S)
+    duration_s, last_counts = time.monotonic() - start_time, count_reads()
+    return [
+        (last - first) / duration_s for first, last in zip(first_counts, last_counts, strict=True)
+    ]
+
+
+def stall_server_cpus(context: Context) -> None:
+    healthy_rate = sum(measure_disk_read_rates(context))
+    with stall_cpus(context.options.server_cpus):
+        time.sleep(max(context.options.event_s - DEMAND_SAMPLE_S, 0))
+        stalled_rate = sum(measure_disk_read_rates(context))
+    context.notes["disk_read_ratio"] = round(stalled_rate / max(healthy_rate, 1), 2)
+
+
+def limit_all_disks(context: Context) -> None:
+    with ExitStack() as stack:
+        for node, rate in zip(context.cluster.nodes, measure_disk_read_rates(context), strict=True):
+            stack.enter_context(throttle_disk(node, max(round(SERVED_DEMAND_SHARE * rate), 1)))
+        context.sleep_through_event()
+
+
+def check_shortage(recording: Recording) -> list[Check]:
+    """The share of late reads excludes the seconds in which the healthy demand was measured."""
+    seconds = recording.select_event()[DEMAND_SAMPLE_S:]
+    late_share = sum(each.late_reads for each in seconds) / sum(each.reads for each in seconds)
+    return [
+        Check("late %", 100 * late_share, 10),
+        Check("recovery s", recording.compute_recovery_s(), 1),
+    ]
+
+
+def check_cpu_stalls(recording: Recording) -> list[Check]:
+    return [
+        *check_shortage(recording),
+        Check("failed requests", recording.sum_event().errors.total(), 0),
+        Check("disk_read_ratio", recording.notes["disk_read_ratio"], 1.1),
+    ]
+
+
+def check_disk_shortage(recording: Recording) -> list[Check]:
+    total = recording.sum_event()
+    return [
+        *check_shortage(recording),
+        Check("failed writes", sum(total.write_errors.values()), 0),
+        Check("late writes %", 100 * total.late_write_share, 1),
+    ]
+
+
+SCENARIOS = {
+    "cpu-stalls": Scenario(stall_server_cpus, check_targets=check_cpu_stalls),
+    "disk-shortage": Scenario(limit_all_disks, check_targets=check_disk_shortage),
+}
