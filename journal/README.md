@@ -111,6 +111,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Three questions on separate machines](measurements/separate-machines.md)
 - [Whole-cluster simulation](measurements/simulation.md)
 - [Soak](measurements/soak.md)
+- [The load of the survivors after a failure](measurements/failover-load.md)
 
 ## Bugs
 

@@ -58,6 +58,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} cannot serve all cache misses, so reads are refused."
+      # Set the limit to 80% of the random reads per second that a node's disk serves within 1 ms.
+      - alert: WidecoreFailoverWouldOverloadDisk
+        expr: sum by (instance) (rate(widecore_failover_disk_reads_total[5m])) > 160000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} could not serve its lookups after a peer's failure; add nodes."
       - alert: WidecoreDataDamaged
         expr: sum by (instance) (increase(widecore_lsm_corruptions_total[1h])) > 0
         labels: {severity: critical}

@@ -23,6 +23,7 @@
 #include "protocol/handshake.h"
 #include "replication/catch_up/catch_up_service.h"
 #include "replication/coordinator.h"
+#include "replication/failover_load.h"
 #include "replication/preferred_spans.h"
 #include "rpc/rpc_service.h"
 #include "runtime/position_file.h"
@@ -305,6 +306,7 @@ Task<Result<>> Node::start() {
   record_rollback_handled();
   co_await run_on_all_cores([this] {
     replication::publish_preferred_spans(*get_services().cluster, *get_services().store);
+    replication::register_failover_metrics(*get_services().cluster);
   });
   co_await get_services().purge->start_service();
   co_await get_services().clock->start_service();

@@ -56,6 +56,21 @@ bool try_spend_token(MonotonicTime& refill_time, Duration interval, int max_burs
   return true;
 }
 
+// While the preferred replica is down, the next one in the order caches its keys. Otherwise each
+// coordinator would load them, and compaction would merge them on all replicas.
+NodeId find_caching_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan, Token token) {
+  const ReplicaOrder order = get_replica_order(replica_map, token);
+  for (size_t rank = 0; rank < order.replicas.size(); ++rank) {
+    const NodeId node = order.get_replica(rank);
+    const auto target = std::ranges::find(plan.replicas, node, &PlannedReplica::node);
+    if (target == plan.replicas.end() || target->replica->is_local() ||
+        (target->is_live && !target->replica->peer->has_failed_to_connect())) {
+      return node;
+    }
+  }
+  return plan.replicas[0].node;
+}
+
 }  // namespace
 
 Duration ReplicaSelector::estimate_cost(const PlannedReplica& target, MonotonicTime now) const {
@@ -94,7 +109,7 @@ size_t ReplicaSelector::choose_replica_before_cache(const ReplicaMap& replica_ma
 size_t ReplicaSelector::choose_data_replica(const ReplicaMap& replica_map, const ReplicaPlan& plan,
                                             const PartitionKey& key) {
   const Token token = key.token;
-  const NodeId preferred = get_replica_order(replica_map, token).get_replica(0);
+  const NodeId preferred = find_caching_replica(replica_map, plan, token);
   const MonotonicTime now = get_cached_time();
   const bool is_local_disk_slow = local_score_.get_miss_ramp().excludes_key(token, now);
   if (preferred == plan.replicas[0].node && !is_local_disk_slow) return 0;

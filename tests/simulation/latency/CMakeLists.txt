@@ -1,0 +1,1 @@
+add_widecore_test(latency widecore_simulation_fixtures)
