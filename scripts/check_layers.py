@@ -53,6 +53,7 @@ COMPONENT_ORDERS = {
         "counters",
         "catch_up",
         "forwarding_handler",
+        "failover_load",
         "preferred_spans",
         "coordinator",
     ],

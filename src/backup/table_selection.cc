@@ -42,6 +42,7 @@ Result<Schema> select_tables(const Schema& schema, const TableSelection& selecti
                              std::string_view schema_description) {
   Schema selected = schema;
   selected.roles = std::make_shared<RoleMap>();
+  selected.service_levels.clear();
   if (!selection.is_explicit()) return selected;
   if (selection.keyspace && schema.find_keyspace(*selection.keyspace) == nullptr) {
     return make_error(ErrorCode::not_found, "{} has no keyspace '{}'", schema_description,

@@ -105,7 +105,8 @@ StatementKind get_statement_kind(const PreparedStatement& statement) {
     return StatementKind::without_rows;
   }
   return std::holds_alternative<SchemaStatement>(utility->statement) ||
-                 std::holds_alternative<RoleStatement>(utility->statement)
+                 std::holds_alternative<RoleStatement>(utility->statement) ||
+                 std::holds_alternative<ServiceLevelStatement>(utility->statement)
              ? StatementKind::metadata_change
              : StatementKind::lookup;
 }
@@ -156,16 +157,16 @@ Task<Result<>> QueryProcessor::execute_statement(StatementPointer statement, Ses
   }
   const auto& body = statement->plan->body;
   if (std::holds_alternative<SelectPlan>(body)) {
-    return execute_select(*services_, std::move(statement), parameters, context.arrival.latest,
-                          response);
+    return execute_select(*services_, session, std::move(statement), parameters,
+                          context.arrival.latest, response);
   }
   if (std::holds_alternative<ModificationPlan>(body)) {
-    return execute_modification(*services_, session.client_clock, context.arrival,
-                                std::move(statement), parameters, response);
+    return execute_modification(*services_, session, context.arrival, std::move(statement),
+                                parameters, response);
   }
   if (std::holds_alternative<BatchPlan>(body)) {
-    return execute_batch_statement(*services_, session.client_clock, context, std::move(statement),
-                                   parameters, response);
+    return execute_batch_statement(*services_, session, context, std::move(statement), parameters,
+                                   response);
   }
   return execute_utility(*services_, context.arrival, parameters.default_timestamp,
                          std::move(statement), session, response);
@@ -198,14 +199,15 @@ StatementKind QueryProcessor::find_statement_kind(Bytes id) {
   return statement == nullptr ? StatementKind::without_rows : get_statement_kind(**statement);
 }
 
-Duration QueryProcessor::find_timeout(const PreparedStatement& statement,
+Duration QueryProcessor::find_timeout(const Session& session, const PreparedStatement& statement,
                                       const protocol::QueryParameters& parameters) {
   const StatementKind kind = get_statement_kind(statement);
   if (kind == StatementKind::metadata_change) return Duration::max();
   const QueryOptions& options = services_->options;
-  const Duration default_timeout = kind == StatementKind::scan     ? options.scan_timeout
-                                   : kind == StatementKind::lookup ? options.read_timeout
-                                                                   : options.write_timeout;
+  const Duration default_timeout =
+      session.get_default_timeout(kind == StatementKind::scan     ? options.scan_timeout
+                                  : kind == StatementKind::lookup ? options.read_timeout
+                                                                  : options.write_timeout);
   const std::optional<Term>* const term = find_timeout_term(*statement.plan);
   if (term == nullptr) return default_timeout;
   ValueArena arena;
@@ -219,14 +221,16 @@ Duration QueryProcessor::find_timeout(const PreparedStatement& statement,
   return is_valid ? timeout : default_timeout;
 }
 
-Duration QueryProcessor::find_timeout(const protocol::ExecuteRequest& request) {
+Duration QueryProcessor::find_timeout(const Session& session,
+                                      const protocol::ExecuteRequest& request) {
   const StatementPointer statement = statements_->find_statement(request.statement_id);
-  return statement == nullptr ? get_default_timeout()
-                              : find_timeout(*statement, request.parameters);
+  return statement == nullptr ? get_default_timeout(session)
+                              : find_timeout(session, *statement, request.parameters);
 }
 
-Duration QueryProcessor::get_default_timeout() const {
-  return std::max(services_->options.read_timeout, services_->options.write_timeout);
+Duration QueryProcessor::get_default_timeout(const Session& session) const {
+  return session.get_default_timeout(
+      std::max(services_->options.read_timeout, services_->options.write_timeout));
 }
 
 Task<Result<>> QueryProcessor::execute_request(Session& session,
@@ -284,7 +288,7 @@ std::optional<Task<Result<>>> QueryProcessor::start_request(
   Result<> status = begin_statement(*services_, session, plan, response);
   if (status) [[likely]] {
     status = select.emplace(*services_, std::move(*statement), response)
-                 .bind_request(request.parameters, arrival.latest);
+                 .bind_request(session, request.parameters, arrival.latest);
   }
   if (!status) [[unlikely]]
     return make_failed_task(std::move(status.error()));
@@ -371,7 +375,7 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
     CO_RETURN_IF_ERROR(authorize_session(*services_, session, *statements[index]->plan));
   }
   co_return co_await execute_batch_request(
-      *services_, session.client_clock, context, statements,
+      *services_, session, context, statements,
       [&](std::string_view text) { return compile_batch_entry(session, text, keyspace); }, request,
       response);
 }

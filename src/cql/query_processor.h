@@ -79,11 +79,11 @@ class QueryProcessor {
   // Returns `without_rows` if `id` is unknown.
   StatementKind find_statement_kind(Bytes id);
   // The timeout with which a statement would be executed. Duration::max() for a metadata change.
-  Duration find_timeout(const PreparedStatement& statement,
+  Duration find_timeout(const Session& session, const PreparedStatement& statement,
                         const protocol::QueryParameters& parameters);
-  Duration find_timeout(const protocol::ExecuteRequest& request);
+  Duration find_timeout(const Session& session, const protocol::ExecuteRequest& request);
   // For a request whose statement is unknown.
-  Duration get_default_timeout() const;
+  Duration get_default_timeout(const Session& session) const;
   // See StatementCache::reserve_statement().
   std::shared_ptr<void> reserve_statement(Bytes id);
   // Prepares the Response::batch_statements again, because after Unprepared the client would repeat

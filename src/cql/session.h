@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/uuid.h"
 #include "cql/marker_refresh.h"
+#include "model/service_levels.h"
 #include "protocol/error.h"
 #include "replication/request_trace.h"
 #include "runtime/clock.h"
@@ -92,6 +93,14 @@ struct Session {
   // If set, returns whether the end of the input has reached this host, even if it is unread.
   // Call it on the connection's core.
   std::function<bool()> poll_end_of_input{};
+  // That of `login`, as of this Schema::change_count. See refresh_service_level().
+  ServiceLevel service_level{};
+  uint64_t service_level_change_count = 0;
+
+  // Returns the timeout of a statement without USING TIMEOUT.
+  Duration get_default_timeout(Duration configured_timeout) const {
+    return service_level.timeout == Duration::zero() ? configured_timeout : service_level.timeout;
+  }
 };
 
 // The output of one request.

@@ -32,6 +32,7 @@ enum class Feature : uint8_t {
   grouped_tokens = 5,
   aliases = 5,
   counters = 5,
+  service_levels = 5,
 };
 
 inline constexpr uint16_t kLatestFeatureLevel = 5;

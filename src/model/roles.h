@@ -41,8 +41,9 @@ struct Role {
   std::string password_hash;  // Empty: no password matches.
   bool can_login = false;
   bool is_superuser = false;
-  std::vector<Grant> grants;  // At most one for each resource.
-  WIDECORE_FIELDS(id, password_hash, can_login, is_superuser, grants)
+  std::vector<Grant> grants;    // At most one for each resource.
+  std::string service_level{};  // The name of an existing one, or empty.
+  WIDECORE_FIELDS(id, password_hash, can_login, is_superuser, grants, service_level)
 
   // `keyspace` and `table` name a resource as in Grant. A grant covers what its resource contains.
   bool has_permission(Permission permission, std::string_view keyspace,

@@ -16,6 +16,7 @@
 #include "model/ids.h"
 #include "model/placement.h"
 #include "model/roles.h"
+#include "model/service_levels.h"
 #include "model/timestamp_floors.h"
 #include "model/type_history.h"
 
@@ -137,8 +138,9 @@ struct Schema {
   // What every node of the cluster is known to support. It never decreases.
   uint16_t feature_level = 0;
   std::shared_ptr<const TimestampFloors> timestamp_floors = std::make_shared<TimestampFloors>();
+  ServiceLevelMap service_levels{};
   WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id, roles, type_history,
-                  feature_level, timestamp_floors)
+                  feature_level, timestamp_floors, service_levels)
 
   // Each returns nullptr if the object does not exist.
   const Role* find_role(std::string_view name) const;

@@ -237,6 +237,13 @@ class SchemaEditor {
     return apply_role_change(open_roles(), change, schema_.change_count);
   }
 
+  Result<void> apply_change(const ServiceLevelChange& change) {
+    if (!is_feature_enabled(schema_, Feature::service_levels)) {
+      return make_error(ErrorCode::invalid_argument, "service levels need an upgrade of all nodes");
+    }
+    return apply_service_level_change(schema_.service_levels, open_roles(), change);
+  }
+
   // Call after apply_change() has succeeded.
   Result<void> finish_change() { return keyspace_ ? refresh_aliases(*keyspace_) : Result<>(); }
 

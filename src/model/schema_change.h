@@ -138,7 +138,7 @@ struct DropAlias {
 using SchemaChange =
     std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AlterTable, DropTable,
                  TruncateTable, CreateType, AlterType, DropType, RoleChange, FloorChange,
-                 SetLegacyKeyStage, CreateAlias, AlterAlias, DropAlias>;
+                 SetLegacyKeyStage, CreateAlias, AlterAlias, DropAlias, ServiceLevelChange>;
 
 // Whether a column of `table` has the user type, at any depth.
 bool has_user_type(const TableSchema& table, std::string_view type_name);

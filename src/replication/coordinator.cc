@@ -252,6 +252,10 @@ bool Coordinator::is_behind() const {
          components_->local_score.get_read_ramp().get_ramp_duration() >= kMinAvoidanceDuration;
 }
 
+LookupLoadMonitor& Coordinator::get_lookup_load_monitor() {
+  return components_->local_replica.get_lookup_load_monitor();
+}
+
 HotKeyMonitor& Coordinator::get_hot_key_monitor() { return components_->hot_keys; }
 
 void Coordinator::set_recovery_hooks(const RecoveryHooks& hooks) {

@@ -27,6 +27,7 @@ class Store;
 namespace widecore::replication {
 
 class CatchUpService;
+class LookupLoadMonitor;
 struct MultiRead;
 
 // Executes reads and writes at a consistency level, and serves this core's replica to the
@@ -97,6 +98,7 @@ class Coordinator {
   // Whether this core is catching up, so that other replicas serve its reads better.
   bool is_behind() const;
   HotKeyMonitor& get_hot_key_monitor();
+  LookupLoadMonitor& get_lookup_load_monitor();
 
   // The hooks must live as long as the core. Requests of other nodes are served from construction
   // on, so set them without suspending in between.

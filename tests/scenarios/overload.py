@@ -18,6 +18,8 @@ VIRAL_WRITE_RATE = 100
 NEGLIGIBLE_RATE = 10
 WORKLOAD_WRITE_FRACTION = 1 / 6
 SATURATING_CONCURRENCY_PER_CORE = 256
+REFRESH_CONCURRENCY = 2048
+REFRESH_KEYSPACE = "fanwise_refresh"
 
 
 def make_viral_traffic(read_rate: float) -> list[ExtraTraffic]:
@@ -73,13 +75,49 @@ def make_past_capacity_scenario(write_fraction: float, user: int) -> Scenario:
     )
 
 
-def make_refresh_traffic(context: Context) -> list[ExtraTraffic]:
-    return [ExtraTraffic("refresh", 5 * WORKLOAD_WRITE_FRACTION * context.options.rate, 1)]
+def make_write_surge(context: Context) -> list[ExtraTraffic]:
+    return [ExtraTraffic("surge", 5 * WORKLOAD_WRITE_FRACTION * context.options.rate, 1)]
+
+
+def check_write_surge(recording: Recording) -> list[Check]:
+    errors = recording.sum_event(["surge"]).errors
+    return [*check_reads(recording), Check("surge errors", errors.total(), 0)]
+
+
+def run_refresh(context: Context) -> None:
+    """Loads a new table from a process of its own. The scenario's rate is half the usual one."""
+    output = run_widecore(
+        "bench",
+        "ingest",
+        f"--hosts={context.cluster.get_host_list()}",
+        f"--keyspace={REFRESH_KEYSPACE}",
+        "--table-options=allow_auto_snapshot = false",
+        "--threads=4",
+        "--stock-routing",
+        f"--concurrency={REFRESH_CONCURRENCY}",
+        f"--duration={context.options.event_s}",
+        "--warmup=0",
+        "--json",
+        check=False,
+    ).stdout
+    run = json.loads(output)["runs"][0]
+    usual_write_rate = 2 * context.options.rate * WORKLOAD_WRITE_FRACTION
+    context.notes["refresh_rate"] = round(run["rate"])
+    context.notes["refresh_rate_factor"] = round(run["rate"] / usual_write_rate, 2)
+    context.notes["refresh_errors"] = sum(run["errors"].values())
+
+
+def drop_refreshed_table(context: Context) -> None:
+    context.cluster.open_session().execute(f"DROP KEYSPACE {REFRESH_KEYSPACE}")
 
 
 def check_refresh(recording: Recording) -> list[Check]:
-    errors = recording.sum_event(["refresh"]).errors
-    return [*check_reads(recording), Check("refresh errors", errors.total(), 0)]
+    notes = recording.notes
+    return [
+        *check_reads(recording),
+        Check("refresh errors", notes["refresh_errors"], 0),
+        Check("times the usual write rate", notes["refresh_rate_factor"], 5, is_minimum=True),
+    ]
 
 
 def make_overload_traffic(context: Context) -> Sequence[ExtraTraffic]:
@@ -130,7 +168,8 @@ SCENARIOS = {
     ),
     "key-past-capacity-reads": make_past_capacity_scenario(0, VIRAL_USER),
     "key-past-capacity-writes": make_past_capacity_scenario(1, FLOODED_USER),
-    "refresh": Scenario(prepare=make_refresh_traffic, check_targets=check_refresh),
+    "write-surge": Scenario(prepare=make_write_surge, check_targets=check_write_surge),
+    "refresh": Scenario(run_refresh, finish=drop_refreshed_table, check_targets=check_refresh),
     "overload": Scenario(prepare=make_overload_traffic, check_targets=check_overload),
     "connection-storm": Scenario(open_connection_storm),
 }

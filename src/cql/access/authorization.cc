@@ -27,6 +27,9 @@ class Authorizer {
                       std::holds_alternative<DescribeStatement>(plan.statement);
     if (const auto* list = std::get_if<ListStatement>(&plan.statement)) {
       is_allowed = list->role == role_name_;
+    } else if (const auto* levels = std::get_if<ListServiceLevelsStatement>(&plan.statement)) {
+      is_allowed = levels->subject != ListServiceLevelsStatement::Subject::levels &&
+                   levels->name == role_name_;
     } else if (const auto* statement = std::get_if<RoleStatement>(&plan.statement)) {
       const RoleChange& change = statement->change;
       is_allowed = change.kind == RoleChange::Kind::alter && change.role == role_name_ &&
@@ -90,6 +93,15 @@ Result<const Role*> find_login_role(const Schema& schema, const RoleLogin& login
                       login.name);
   }
   return role;
+}
+
+void refresh_service_level(const Schema& schema, Session& session) {
+  if (std::exchange(session.service_level_change_count, schema.change_count) == schema.change_count)
+    return;
+  const Result<const Role*> role = find_login_role(schema, *session.login);
+  const auto entry =
+      role ? schema.service_levels.find((*role)->service_level) : schema.service_levels.end();
+  session.service_level = entry == schema.service_levels.end() ? ServiceLevel() : entry->second;
 }
 
 Result<> authorize_statement(const Schema& schema, const RoleLogin& login,

@@ -2,13 +2,15 @@
 
 #include "cluster/cluster_service.h"
 #include "cql/plan/statement_plan.h"
+#include "cql/value/temporal.h"
 #include "runtime/cross_core.h"
 #include "security/secrets.h"
 
 namespace widecore::cql {
 namespace {
 
-using Row = std::array<std::string, 3>;
+using Row = std::vector<std::optional<std::string>>;
+using Column = std::pair<std::string, TypeKind>;
 
 std::string encode_boolean(bool value) { return {static_cast<char>(value)}; }
 
@@ -21,6 +23,82 @@ void add_permission_rows(const std::string& name, const Role& role, PermissionSe
                       std::string(kPermissionNames[index])});
     }
   }
+}
+
+void append_rows(std::string table_name, const std::vector<Column>& columns,
+                 std::span<const Row> rows, Response& response) {
+  const TableSchema table{.keyspace = "system_auth", .name = std::move(table_name)};
+  std::vector<protocol::ColumnSpec> specs;
+  specs.reserve(columns.size());
+  for (const auto& [name, type] : columns) specs.push_back(make_column_spec(table, name, {type}));
+  protocol::RowsMetadata(specs).append_rows_prefix(response.body, /*skip_metadata=*/false);
+  protocol::append_int(response.body, rows.size());
+  for (const Row& row : rows) {
+    for (const std::optional<std::string>& value : row) {
+      protocol::append_value(response.body,
+                             value ? protocol::Value(Bytes(*value)) : protocol::Value());
+    }
+  }
+}
+
+// `is_conditional` stands for IF EXISTS or IF NOT EXISTS.
+Result<> complete_change(Result<> outcome, bool is_conditional, Response& response) {
+  if (!outcome) {
+    const Error& error = outcome.error();
+    if (error.code != ErrorCode::already_exists && error.code != ErrorCode::not_found)
+      return outcome;
+    if (!is_conditional) return make_invalid_error("{}", error.message);
+  }
+  protocol::append_void_result(response.body);
+  return {};
+}
+
+std::optional<std::string> format_workload_type(WorkloadType type) {
+  if (type == WorkloadType::unspecified) return std::nullopt;
+  return std::string(kWorkloadTypeNames[std::to_underlying(type)]);
+}
+
+Result<> list_level_definitions(const Schema& schema,
+                                const std::optional<std::string>& selected_name,
+                                Response& response) {
+  if (selected_name && !schema.service_levels.contains(*selected_name)) {
+    return make_invalid_error("service level {:.200} does not exist", *selected_name);
+  }
+  std::vector<Row> rows;
+  for (const auto& [name, level] : schema.service_levels) {
+    if (selected_name && name != *selected_name) continue;
+    std::optional<std::string> timeout;
+    if (level.timeout != Duration::zero()) {
+      ByteBuffer value;
+      append_duration_value(value, {.nanoseconds = level.timeout.count()});
+      timeout = value.view();
+    }
+    rows.push_back({name, timeout, format_workload_type(level.workload_type)});
+  }
+  append_rows("service_levels",
+              {{"service_level", TypeKind::text},
+               {"timeout", TypeKind::duration},
+               {"workload_type", TypeKind::text}},
+              rows, response);
+  return {};
+}
+
+// `name` is that of a role's level, or empty.
+void list_effective_options(const Schema& schema, const std::string& name, Response& response) {
+  std::vector<Row> rows;
+  if (const auto entry = schema.service_levels.find(name); entry != schema.service_levels.end()) {
+    const ServiceLevel& level = entry->second;
+    std::optional<std::string> timeout;
+    if (level.timeout != Duration::zero())
+      timeout = format_duration_value({.nanoseconds = level.timeout.count()});
+    rows = {{"workload_type", name, format_workload_type(level.workload_type)},
+            {"timeout", name, timeout}};
+  }
+  append_rows("effective_service_level",
+              {{"service_level_option", TypeKind::text},
+               {"effective_service_level", TypeKind::text},
+               {"value", TypeKind::text}},
+              rows, response);
 }
 
 }  // namespace
@@ -56,16 +134,9 @@ Task<Result<>> execute_role_statement(ExecutionServices& services, const RoleSta
           co_await run_on_auxiliary_thread([&] { return security::hash_password(*password); });
     }
   }
-  if (Result<> outcome = co_await services.cluster.change_schema(std::move(change), precondition);
-      !outcome) {
-    const Error& error = outcome.error();
-    if (error.code != ErrorCode::already_exists && error.code != ErrorCode::not_found) {
-      co_return outcome;
-    }
-    if (!statement.is_conditional) co_return make_invalid_error("{}", error.message);
-  }
-  protocol::append_void_result(response.body);
-  co_return Result<>();
+  co_return complete_change(
+      co_await services.cluster.change_schema(std::move(change), precondition),
+      statement.is_conditional, response);
 }
 
 Result<> execute_list_statement(const Schema& schema, const ListStatement& statement,
@@ -83,16 +154,41 @@ Result<> execute_list_statement(const Schema& schema, const ListStatement& state
     }
   }
   const bool lists_roles = !statement.permissions;
-  const TableSchema table{.keyspace = "system_auth", .name = lists_roles ? "roles" : "permissions"};
-  const CqlType type{lists_roles ? TypeKind::boolean : TypeKind::text};
-  protocol::RowsMetadata({make_column_spec(table, "role", {TypeKind::text}),
-                          make_column_spec(table, lists_roles ? "super" : "resource", type),
-                          make_column_spec(table, lists_roles ? "login" : "permission", type)})
-      .append_rows_prefix(response.body, /*skip_metadata=*/false);
-  protocol::append_int(response.body, rows.size());
-  for (const Row& row : rows) {
-    for (const Bytes value : row) protocol::append_value(response.body, value);
+  const TypeKind type = lists_roles ? TypeKind::boolean : TypeKind::text;
+  append_rows(lists_roles ? "roles" : "permissions",
+              {{"role", TypeKind::text},
+               {lists_roles ? "super" : "resource", type},
+               {lists_roles ? "login" : "permission", type}},
+              rows, response);
+  return {};
+}
+
+Task<Result<>> execute_service_level_statement(ExecutionServices& services,
+                                               const ServiceLevelStatement& statement,
+                                               cluster::SchemaPrecondition precondition,
+                                               Response& response) {
+  co_return complete_change(co_await services.cluster.change_schema(statement.change, precondition),
+                            statement.is_conditional, response);
+}
+
+Result<> list_service_levels(const Schema& schema, const ListServiceLevelsStatement& statement,
+                             Response& response) {
+  using enum ListServiceLevelsStatement::Subject;
+  if (statement.subject == levels) return list_level_definitions(schema, statement.name, response);
+  if (statement.name && schema.find_role(*statement.name) == nullptr) {
+    return make_invalid_error("role {:.200} does not exist", *statement.name);
   }
+  if (statement.subject == effective_options) {
+    list_effective_options(schema, schema.find_role(*statement.name)->service_level, response);
+    return {};
+  }
+  std::vector<Row> rows;
+  for (const auto& [name, role] : *schema.roles) {
+    if (role.service_level.empty() || (statement.name && name != *statement.name)) continue;
+    rows.push_back({name, role.service_level});
+  }
+  append_rows("role_attributes", {{"role", TypeKind::text}, {"service_level", TypeKind::text}},
+              rows, response);
   return {};
 }
 

@@ -16,4 +16,13 @@ Task<Result<>> execute_role_statement(ExecutionServices& services, const RoleSta
 Result<> execute_list_statement(const Schema& schema, const ListStatement& statement,
                                 Response& response);
 
+// Errors: invalid_argument, and those of the metadata log.
+Task<Result<>> execute_service_level_statement(ExecutionServices& services,
+                                               const ServiceLevelStatement& statement,
+                                               cluster::SchemaPrecondition precondition,
+                                               Response& response);
+// Errors: invalid_argument: the level or the role does not exist.
+Result<> list_service_levels(const Schema& schema, const ListServiceLevelsStatement& statement,
+                             Response& response);
+
 }  // namespace widecore::cql

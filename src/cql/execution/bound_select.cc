@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cql/execution/execution_services.h"
+#include "cql/session.h"
 #include "protocol/missing_partitions.h"
 #include "runtime/unix_time.h"
 
@@ -54,11 +55,12 @@ Result<> BoundSelect::bind_keys() {
   return filter.bind_values(plan, context);
 }
 
-Result<> BoundSelect::bind_deadline(MonotonicTime arrival_time) {
+Result<> BoundSelect::bind_deadline(const Session& session, MonotonicTime arrival_time) {
   if (consistency == ConsistencyLevel::any && !is_system_table()) {
     return make_invalid_error("consistency level ANY is only supported for writes");
   }
-  Duration timeout = is_scan() ? services.options.scan_timeout : services.options.read_timeout;
+  Duration timeout = session.get_default_timeout(is_scan() ? services.options.scan_timeout
+                                                           : services.options.read_timeout);
   RETURN_IF_ERROR(evaluate_timeout(plan.timeout, context, timeout));
   // A scan, a filter or an aggregate may examine any number of rows, and needs a whole timeout and
   // short pages to make progress.
@@ -114,13 +116,14 @@ Result<> BoundSelect::bind_page_options(const protocol::QueryParameters& paramet
   return {};
 }
 
-Result<> BoundSelect::bind_request(const protocol::QueryParameters& parameters,
+Result<> BoundSelect::bind_request(const Session& session,
+                                   const protocol::QueryParameters& parameters,
                                    MonotonicTime arrival_time) {
   RETURN_IF_ERROR(bound_values_.bind_values(statement->plan->markers, parameters.values,
                                             parameters.value_names, context));
   RETURN_IF_ERROR(bind_keys());
   consistency = parameters.consistency;
-  RETURN_IF_ERROR(bind_deadline(arrival_time));
+  RETURN_IF_ERROR(bind_deadline(session, arrival_time));
   return bind_page_options(parameters);
 }
 

@@ -12,6 +12,7 @@
 namespace widecore::cql {
 
 struct ExecutionServices;
+struct Session;
 
 // A SELECT with the values of one request: what its page reads, and within which limits.
 class BoundSelect {
@@ -20,7 +21,8 @@ class BoundSelect {
 
   // Call first. `parameters` must outlive this object. A future `arrival_time` stands for now.
   // Errors: invalid_argument; protocol_error: a foreign paging state.
-  Result<> bind_request(const protocol::QueryParameters& parameters, MonotonicTime arrival_time);
+  Result<> bind_request(const Session& session, const protocol::QueryParameters& parameters,
+                        MonotonicTime arrival_time);
 
   bool is_scan() const { return plan.restrictions.partition_key.empty(); }
   bool is_system_table() const { return replica_map == nullptr; }
@@ -58,7 +60,7 @@ class BoundSelect {
 
  private:
   Result<> bind_keys();
-  Result<> bind_deadline(MonotonicTime arrival_time);
+  Result<> bind_deadline(const Session& session, MonotonicTime arrival_time);
   Result<> bind_page_options(const protocol::QueryParameters& parameters);
 
   BoundValues bound_values_;

@@ -38,11 +38,12 @@ std::optional<Task<Result<>>> SelectExecution::start_page(RequestListener& liste
   return read_general_page(select_, response_, &listener);
 }
 
-Task<Result<>> execute_select(ExecutionServices& services, StatementPointer statement,
+Task<Result<>> execute_select(ExecutionServices& services, const Session& session,
+                              StatementPointer statement,
                               const protocol::QueryParameters& parameters,
                               MonotonicTime arrival_time, Response& response) {
   SelectExecution execution(services, std::move(statement), response);
-  CO_RETURN_IF_ERROR(execution.bind_request(parameters, arrival_time));
+  CO_RETURN_IF_ERROR(execution.bind_request(session, parameters, arrival_time));
   co_return co_await execution.read_page();
 }
 

@@ -13,8 +13,9 @@ class SelectExecution {
       : select_(services, std::move(statement)), response_(response) {}
 
   // Call first. See BoundSelect::bind_request().
-  Result<> bind_request(const protocol::QueryParameters& parameters, MonotonicTime arrival_time) {
-    Result<> status = select_.bind_request(parameters, arrival_time);
+  Result<> bind_request(const Session& session, const protocol::QueryParameters& parameters,
+                        MonotonicTime arrival_time) {
+    Result<> status = select_.bind_request(session, parameters, arrival_time);
     if (select_.is_deadline_from_arrival) response_.deadline = select_.deadline;
     return status;
   }
@@ -31,7 +32,8 @@ class SelectExecution {
 };
 
 // Runs a SelectExecution that the task owns.
-Task<Result<>> execute_select(ExecutionServices& services, StatementPointer statement,
+Task<Result<>> execute_select(ExecutionServices& services, const Session& session,
+                              StatementPointer statement,
                               const protocol::QueryParameters& parameters,
                               MonotonicTime arrival_time, Response& response);
 

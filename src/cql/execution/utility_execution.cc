@@ -112,6 +112,9 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
     co_return execute_list_statement(services.cluster.get_metadata()->get_schema(), *list,
                                      response);
   }
+  if (const auto* list = std::get_if<ListServiceLevelsStatement>(&plan.statement)) {
+    co_return list_service_levels(services.cluster.get_metadata()->get_schema(), *list, response);
+  }
   const MonotonicTime arrival_time =
       std::min({arrival.earliest, arrival.stall_start_time, get_monotonic_time()});
   PauseDetector& pauses = services.pause_detector;
@@ -136,6 +139,9 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
   if (const auto* role = std::get_if<RoleStatement>(&plan.statement)) {
     co_return co_await execute_role_statement(services, *role, plan.keyspace, precondition,
                                               response);
+  }
+  if (const auto* level = std::get_if<ServiceLevelStatement>(&plan.statement)) {
+    co_return co_await execute_service_level_statement(services, *level, precondition, response);
   }
   co_return co_await change_schema(services, *schema_statement, plan.keyspace, precondition,
                                    {client_timestamp, arrival.latest, connection_age}, response);

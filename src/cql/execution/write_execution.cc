@@ -45,16 +45,17 @@ TtlOrigin find_ttl_origin(const WriteTime& time, ArrivalInterval arrival, Durati
 // Evaluates the statements of one request into mutations, and then applies them.
 class WriteSet {
  public:
-  WriteSet(ExecutionServices& services, ClientClock& client, ArrivalInterval arrival,
+  WriteSet(ExecutionServices& services, Session& session, ArrivalInterval arrival,
            ConsistencyLevel consistency, std::optional<Timestamp> default_timestamp,
            Response& response)
       : services_(services),
-        time_(services.write_times.estimate_time(arrival, default_timestamp, client)),
+        time_(services.write_times.estimate_time(arrival, default_timestamp, session.client_clock)),
         ttl_origin_(find_ttl_origin(time_, arrival, services.options.purge_margin)),
         outdated_wall_offset_(find_outdated_wall_offset(time_.assigned_timestamp, arrival)),
         context_{arena_, time_.latest, &services.uuid_generator},
         consistency_(consistency),
         start_time_(get_cached_time()),
+        default_timeout_(session.get_default_timeout(services.options.write_timeout)),
         request_kind_(response.error_context.operation),
         operation_(response.error_context.operation),
         mutations_(services, arena_, response),
@@ -145,7 +146,7 @@ class WriteSet {
 
   replication::RequestOptions get_request_options() const {
     return {.consistency = consistency_,
-            .deadline = start_time_ + timeout_.value_or(services_.options.write_timeout),
+            .deadline = start_time_ + timeout_.value_or(default_timeout_),
             .creation_time = static_cast<WallSeconds>(time_.earliest / 1'000'000),
             .schema_epoch = schema_epoch_,
             .is_increment = operation_ == OperationKind::counter_write};
@@ -165,6 +166,7 @@ class WriteSet {
   ConsistencyLevel consistency_;
   std::set<std::shared_ptr<const void>> retained_objects_;
   MonotonicTime start_time_;
+  const Duration default_timeout_;
   std::optional<Duration> timeout_;  // The shortest USING TIMEOUT of the request.
   const OperationKind request_kind_;
   OperationKind& operation_;          // It becomes `counter_write` if the request may have deltas.
@@ -205,7 +207,7 @@ Result<std::optional<Timestamp>> WriteSet::apply_using_clause(const UsingPlan& u
 Result<> WriteSet::check_time_precision() const {
   const Duration imprecision = (time_.latest - time_.earliest) * 1us;
   if (imprecision <= WriteTimeEstimator::kTolerance ||
-      imprecision <= timeout_.value_or(services_.options.write_timeout)) [[likely]] {
+      imprecision <= timeout_.value_or(default_timeout_)) [[likely]] {
     return {};
   }
   return make_error(ErrorCode::overloaded,
@@ -383,14 +385,14 @@ void store_void_result(Response& response) {
 
 }  // namespace
 
-Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& client,
+Task<Result<>> execute_modification(ExecutionServices& services, Session& session,
                                     ArrivalInterval arrival, StatementPointer statement,
                                     const protocol::QueryParameters& parameters,
                                     Response& response) {
   co_await services.write_batcher.wait_for_batch();
   const auto& plan = std::get<ModificationPlan>(statement->plan->body);
   const ReplicaMap& replica_map = *statement->replica_maps[0];
-  WriteSet writes(services, client, arrival, parameters.consistency, parameters.default_timestamp,
+  WriteSet writes(services, session, arrival, parameters.consistency, parameters.default_timestamp,
                   response);
   writes.record_epoch(*statement);
   CO_RETURN_IF_ERROR(
@@ -404,12 +406,12 @@ Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& cl
   co_return co_await writes.apply_mutations();
 }
 
-Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client,
+Task<Result<>> execute_batch_statement(ExecutionServices& services, Session& session,
                                        RequestContext context, StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response) {
   const auto& plan = std::get<BatchPlan>(statement->plan->body);
-  WriteSet writes(services, client, context.arrival, parameters.consistency,
+  WriteSet writes(services, session, context.arrival, parameters.consistency,
                   parameters.default_timestamp, response);
   writes.skip_tables(context.applied_tables);
   writes.record_epoch(*statement);
@@ -426,13 +428,13 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock&
   co_return status;
 }
 
-Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
+Task<Result<>> execute_batch_request(ExecutionServices& services, Session& session,
                                      RequestContext context,
                                      std::span<const StatementPointer> statements,
                                      BatchEntryCompiler compile_entry,
                                      const protocol::BatchRequest& request, Response& response) {
-  WriteSet writes(services, client, context.arrival, request.consistency, request.default_timestamp,
-                  response);
+  WriteSet writes(services, session, context.arrival, request.consistency,
+                  request.default_timestamp, response);
   writes.skip_tables(context.applied_tables);
   StatementPointer compiled;
   std::string_view compiled_text;

@@ -16,13 +16,13 @@
 namespace widecore::cql {
 
 // `statement` is an INSERT, UPDATE or DELETE.
-Task<Result<>> execute_modification(ExecutionServices& services, ClientClock& client,
+Task<Result<>> execute_modification(ExecutionServices& services, Session& session,
                                     ArrivalInterval arrival, StatementPointer statement,
                                     const protocol::QueryParameters& parameters,
                                     Response& response);
 
 // `statement` is a BEGIN BATCH statement.
-Task<Result<>> execute_batch_statement(ExecutionServices& services, ClientClock& client,
+Task<Result<>> execute_batch_statement(ExecutionServices& services, Session& session,
                                        RequestContext context, StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response);
@@ -32,7 +32,7 @@ using BatchEntryCompiler = std::function<Task<Result<StatementPointer>>(std::str
 // `statements` has one for each entry of `request`, which is null for an unprepared entry. Those
 // are compiled one at a time, since a plan can be far larger than its text. After an error of
 // `compile_entry`, nothing was applied.
-Task<Result<>> execute_batch_request(ExecutionServices& services, ClientClock& client,
+Task<Result<>> execute_batch_request(ExecutionServices& services, Session& session,
                                      RequestContext context,
                                      std::span<const StatementPointer> statements,
                                      BatchEntryCompiler compile_entry,

@@ -193,9 +193,23 @@ struct ListStatement {
   std::optional<std::string> role;
 };
 
+// CREATE, ALTER, DROP, ATTACH or DETACH SERVICE LEVEL. Executed by cql/access.
+struct ServiceLevelStatement {
+  ServiceLevelChange change;
+  bool is_conditional = false;
+};
+
+struct ListServiceLevelsStatement {
+  enum class Subject : uint8_t { levels, attachments, effective_options };
+
+  Subject subject = Subject::levels;
+  std::optional<std::string> name;  // Of a level for `levels`, and otherwise of a role.
+};
+
 using Statement =
     std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement, BatchStatement,
-                 UseStatement, SchemaStatement, DescribeStatement, RoleStatement, ListStatement>;
+                 UseStatement, SchemaStatement, DescribeStatement, RoleStatement, ListStatement,
+                 ServiceLevelStatement, ListServiceLevelsStatement>;
 
 struct ParsedStatement {
   Statement statement;

@@ -31,5 +31,10 @@ std::optional<SchemaStatement> parse_schema_statement(ParseCursor& cursor);
 
 // role_grammar.cc; returns nullopt, and consumes nothing, at another kind of statement.
 std::optional<Statement> parse_role_statement(ParseCursor& cursor);
+// Parses an identifier or a string. `description` is as in ParseCursor::expect_identifier().
+std::string parse_access_name(ParseCursor& cursor, std::string_view description = "a role name");
+
+// service_level_grammar.cc; returns nullopt, and consumes nothing, at another kind of statement.
+std::optional<Statement> parse_service_level_statement(ParseCursor& cursor);
 
 }  // namespace widecore::cql

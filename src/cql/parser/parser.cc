@@ -62,6 +62,7 @@ DescribeStatement parse_describe(ParseCursor& cursor) {
 
 Statement parse_any_statement(ParseCursor& cursor) {
   if (auto statement = parse_data_statement(cursor)) return std::move(*statement);
+  if (auto statement = parse_service_level_statement(cursor)) return std::move(*statement);
   if (auto statement = parse_role_statement(cursor)) return std::move(*statement);
   if (auto statement = parse_schema_statement(cursor)) return std::move(*statement);
   if (cursor.accept_syntax("use")) return UseStatement{cursor.expect_identifier("a keyspace name")};

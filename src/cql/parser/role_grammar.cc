@@ -5,12 +5,6 @@ namespace {
 
 using Kind = RoleChange::Kind;
 
-std::string parse_role_name(ParseCursor& cursor) {
-  if (cursor.peek_lexeme().kind == LexemeKind::string)
-    return decode_lexeme(cursor.consume_lexeme());
-  return cursor.expect_identifier("a role name");
-}
-
 bool parse_boolean(ParseCursor& cursor) {
   if (cursor.accept_syntax("true")) return true;
   cursor.expect_syntax("false");
@@ -40,7 +34,7 @@ RoleStatement parse_role_definition(ParseCursor& cursor, Kind kind) {
   RoleStatement statement{.change = {.kind = kind}};
   statement.is_conditional =
       cursor.accept_syntax(kind == Kind::create ? "if not exists" : "if exists");
-  statement.change.role = parse_role_name(cursor);
+  statement.change.role = parse_access_name(cursor);
   if (kind != Kind::drop && cursor.accept_syntax("with")) {
     do {
       parse_role_option(cursor, statement);
@@ -79,7 +73,7 @@ RoleStatement parse_permission_change(ParseCursor& cursor, Kind kind) {
     grant.table = std::move(table.name);
   }
   cursor.expect_syntax(kind == Kind::grant ? "to" : "from");
-  statement.change.role = parse_role_name(cursor);
+  statement.change.role = parse_access_name(cursor);
   return statement;
 }
 
@@ -87,11 +81,17 @@ ListStatement parse_list_statement(ParseCursor& cursor) {
   ListStatement statement;
   if (cursor.accept_syntax("users")) cursor.refuse_feature("LIST USERS (use LIST ROLES)");
   if (!cursor.accept_syntax("roles")) statement.permissions = parse_permission(cursor);
-  if (cursor.accept_syntax("of")) statement.role = parse_role_name(cursor);
+  if (cursor.accept_syntax("of")) statement.role = parse_access_name(cursor);
   return statement;
 }
 
 }  // namespace
+
+std::string parse_access_name(ParseCursor& cursor, std::string_view description) {
+  if (cursor.peek_lexeme().kind == LexemeKind::string)
+    return decode_lexeme(cursor.consume_lexeme());
+  return cursor.expect_identifier(description);
+}
 
 std::optional<Statement> parse_role_statement(ParseCursor& cursor) {
   if (cursor.accept_syntax("create role")) return parse_role_definition(cursor, Kind::create);

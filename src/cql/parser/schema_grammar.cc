@@ -15,8 +15,6 @@ constexpr std::pair<std::string_view, std::string_view> kUnsupportedObjects[] = 
     {"aggregate", "user-defined functions (aggregates)"},
     {"trigger", "triggers"},
     {"user", "USER statements (use ROLE)"},
-    {"service level", "service levels"},
-    {"service_level", "service levels"},
 };
 
 enum class ObjectKind : uint8_t { keyspace, table, type, alias };

@@ -98,7 +98,10 @@ void LocalReplica::handle_write(const rpc::Responder& responder, Bytes payload) 
 }
 
 void LocalReplica::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& /*record*/) {
-  write_responders_.front().send_response([](ByteBuffer&) {});
+  write_responders_.front().send_response(
+      [load = lookup_load_.get_local_load()](ByteBuffer& output) {
+        if (load != LookupLoad::none) serialize_into(output, load);
+      });
   write_responders_.pop_front();
 }
 

@@ -10,6 +10,7 @@
 #include "replication/replica/snapshot_registry.h"
 #include "replication/replication_metrics.h"
 #include "replication/routing/local_score.h"
+#include "replication/routing/lookup_load.h"
 #include "rpc/rpc_service.h"
 #include "storage/store.h"
 
@@ -79,6 +80,7 @@ class LocalReplica final : private storage::WriteListener {
   Result<> validate_command(const ByteReader& reader, const ReadCommand& command) const;
   Result<> validate_ownership(Token token) const;
 
+  LookupLoadMonitor& get_lookup_load_monitor() { return lookup_load_; }
   const LocalScore& get_score() const { return score_; }
   // While this core lacks many writes, has not compacted them, or syncs them slowly, other replicas
   // serve its reads.
@@ -128,6 +130,7 @@ class LocalReplica final : private storage::WriteListener {
   // The callers of the writes that await their sync, in log order. The store's queue bounds it.
   std::deque<rpc::Responder> write_responders_;
   MonotonicTime rejoining_until_;
+  LookupLoadMonitor lookup_load_{metrics_};
   SnapshotRegistry snapshots_{store_};
   Semaphore uncached_request_slots_{kMaxUncachedRequestCount};
   Semaphore scan_slots_{kMaxConcurrentScanCount};

@@ -192,6 +192,14 @@ Task<> WriteRound::wait_for_lagging_replicas(MonotonicTime deadline) const {
   }
 }
 
+void WriteRound::Attempt::handle_response(Bytes payload) {
+  if (!payload.empty()) {
+    round->factory_.local_replica_.get_lookup_load_monitor().record_replica_load(
+        static_cast<LookupLoad>(payload[0]));
+  }
+  round->complete_attempt(*this, nullptr);
+}
+
 void WriteRound::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& /*record*/) {
   complete_attempt(attempts_[0], nullptr);
 }

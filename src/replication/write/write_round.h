@@ -50,7 +50,7 @@ class WriteRound final : public PoolAllocated, private storage::WriteListener {
 
   // The write to one replica.
   struct Attempt final : rpc::Call, ResendQueue::Write {
-    void handle_response(Bytes /*payload*/) override { round->complete_attempt(*this, nullptr); }
+    void handle_response(Bytes payload) override;
     void handle_failure(const Error& error) override { round->complete_attempt(*this, &error); }
     void resend_write() override { round->resend_attempt(*this); }
 

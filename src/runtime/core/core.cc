@@ -172,15 +172,17 @@ void Core::account_foreground_time() {
     foreground_virtual_time_ += std::max(busy_time, kMinChargedTime);
   }
   if (cached_time_ - load_window_start_ >= kLoadWindow) {
-    foreground_load_ = std::min(
-        1.0, to_seconds(load_window_busy_time_) / to_seconds(cached_time_ - load_window_start_));
+    const double window_seconds = to_seconds(cached_time_ - load_window_start_);
+    foreground_load_ = std::min(1.0, to_seconds(load_window_busy_time_) / window_seconds);
+    contended_load_ =
+        std::min(1.0, foreground_load_ + to_seconds(load_window_share_time_) / window_seconds);
     // Batching lowers the load, so the factor follows slowly in order not to oscillate.
     const double target_factor =
         (foreground_load_ - kMinBatchingLoad) / (kFullBatchingLoad - kMinBatchingLoad);
     batching_factor_ = std::clamp((3 * batching_factor_ + target_factor) / 4, min_batching_factor_,
                                   kMaxBatchingFactor);
     load_window_start_ = cached_time_;
-    load_window_busy_time_ = {};
+    load_window_busy_time_ = load_window_share_time_ = {};
   }
 }
 
@@ -216,6 +218,7 @@ size_t Core::run_background_slice() {
     if (++task_count == kMaxTasksPerPhase || should_yield()) break;
   }
   const Duration run_time = cached_time_ - start;
+  if (!has_had_share) load_window_share_time_ += run_time;
   // A task that yields has advanced the virtual time as if its class had been without work.
   queue->virtual_time =
       std::max(queue->virtual_time,

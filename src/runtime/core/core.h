@@ -75,6 +75,7 @@ class Core {
   const CoreIdentity& get_identity() const { return identity_; }
   MonotonicTime get_cached_time() const { return cached_time_; }
   double get_foreground_load() const { return foreground_load_; }
+  double get_contended_load() const { return contended_load_; }
   // See BatchingIntervals.
   Duration scale_batching_interval(Duration interval) const {
     return std::chrono::duration_cast<Duration>(interval * batching_factor_);
@@ -138,7 +139,9 @@ class Core {
 
   MonotonicTime load_window_start_;
   Duration load_window_busy_time_{};
+  Duration load_window_share_time_{};  // Of the background slices that were not preemptible.
   double foreground_load_ = 0;
+  double contended_load_ = 0;
   double batching_factor_ = 0;
   double min_batching_factor_ = 0;
   std::array<ClassStatistics, kSchedulingClassCount> statistics_;

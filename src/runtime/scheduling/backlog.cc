@@ -15,6 +15,8 @@ void BacklogTable::replace_report(SchedulingClass scheduling_class, double old_b
   state.cpu_shares = std::lround(interpolate_share(state.backlog, kMinShares, kForegroundShares));
 }
 
+double get_contended_load() { return get_current_core().get_contended_load(); }
+
 BacklogReporter::~BacklogReporter() {
   // An object may outlive its core.
   if (current_core != nullptr && &current_core->backlogs == table_) set_backlog(0);

@@ -33,4 +33,8 @@ class BacklogReporter {
   BacklogTable* table_ = nullptr;
 };
 
+// Like get_foreground_load(), but with the background slices for which foreground work had to wait
+// because of their class's shares. The remainder of the time is available at once.
+double get_contended_load();
+
 }  // namespace widecore

@@ -14,6 +14,9 @@ constexpr size_t kRequestsPerTurn = 8;
 constexpr Duration kPacingInterval = 250us;
 // A node executes metadata changes one at a time.
 constexpr size_t kMetadataMemoryDivisor = 8;
+constexpr size_t kBulkMemoryDivisor = 2;
+// Clients with bulk requests are not read beyond this part of the queue, so they cannot congest it.
+constexpr size_t kBulkQueueDivisor = 4;
 // A client with this many requests in a suspended class is not read, so it cannot fill the queue.
 constexpr size_t kMaxSuspendedFlowLength = 64;
 // A pool uses its reserve after this long without an admission, before any request would be shed.
@@ -43,9 +46,16 @@ AdmissionQueue::AdmissionQueue(Options options)
       queue_delay_(register_histogram("widecore_cql_queue_delay_seconds",
                                       "Time from the arrival of a CQL request to its admission.")),
       admission_waits_(register_counter("widecore_cql_admission_waits_total",
-                                        "Times that admission waited for request memory.")) {
+                                        "Times that admission waited for request memory.")),
+      bulk_queue_delay_(register_histogram(
+          "widecore_cql_bulk_queue_delay_seconds",
+          "Time from the arrival of a request of the bulk class to its admission.")) {
   for (Pool& pool : pools_) pool.max_executing_bytes = options.max_executing_bytes;
   get_pool(RequestClass::metadata_change).max_executing_bytes /= kMetadataMemoryDivisor;
+  get_pool(RequestClass::bulk).max_executing_bytes /= kBulkMemoryDivisor;
+  register_metric_function("widecore_cql_bulk_limit",
+                           "Requests of the bulk class that may be executed at a time.",
+                           [this] { return bulk_limit_.get_limit(); });
   spawn(SchedulingClass::read, dispatch_requests());
 }
 
@@ -99,6 +109,9 @@ void AdmissionQueue::collect_requests(HeavyFlow& heavy) {
 void AdmissionQueue::push_request(Flow& flow, Request& request) {
   flow.requests.push_back(request);
   ++flow.length;
+  flow.pool->queued_bytes += get_queued_bytes(request);
+  if (flow.pool == &get_pool(RequestClass::bulk) && !bulk_timer_.is_armed()) [[unlikely]]
+    bulk_timer_.arm_after(BulkLimit::kUpdateInterval);
   if (flow.is_suspended) return;
   if (++flow.group->length >= SheddingRule::kMinQueueLength && !check_timer_.is_armed()) {
     check_timer_.arm_after({});
@@ -109,6 +122,7 @@ void AdmissionQueue::push_request(Flow& flow, Request& request) {
 }
 
 AdmissionQueue::Request& AdmissionQueue::pop_request(Flow& flow) {
+  flow.pool->queued_bytes -= get_queued_bytes(flow.requests.front());
   --flow.group->length;
   if (--flow.length == 0) flow.unlink();
   return flow.requests.pop_front();
@@ -134,13 +148,17 @@ bool AdmissionQueue::has_space_for(const Client& client) const {
            (&flow == &client.flows_[std::to_underlying(RequestClass::ordinary)] ||
             flow.length >= kMaxSuspendedFlowLength);
   };
-  return client.queued_count_ == 0 || (queued_bytes_ < options_.max_queued_bytes &&
-                                       std::ranges::none_of(client.flows_, is_full));
+  if (client.queued_count_ == 0) return true;
+  if (client.flows_[std::to_underlying(RequestClass::bulk)].length != 0 &&
+      get_pool(RequestClass::bulk).queued_bytes >= options_.max_queued_bytes / kBulkQueueDivisor) {
+    return false;
+  }
+  return queued_bytes_ < options_.max_queued_bytes && std::ranges::none_of(client.flows_, is_full);
 }
 
 size_t AdmissionQueue::compute_miss_limit() const {
   if (options_.max_queue_delay == Duration::zero()) return SIZE_MAX;
-  const Pool& pool = pools_[std::to_underlying(RequestClass::ordinary)];
+  const Pool& pool = get_pool(RequestClass::ordinary);
   if (pool.executing_bytes == 0) return kMaxMissLimit;
   const size_t capacity = pool.max_executing_bytes * pool.executing_count / pool.executing_bytes;
   return std::clamp(capacity / 2, kMinMissLimit, kMaxMissLimit);
@@ -217,6 +235,9 @@ bool AdmissionQueue::serve_pools() {
 bool AdmissionQueue::serve_next_flow(Pool& pool) {
   IntrusiveList<Flow>& flows = pool.active_flows;
   if (flows.empty()) return false;
+  if (&pool == &get_pool(RequestClass::bulk) && pool.executing_count >= bulk_limit_.get_limit()) {
+    return false;
+  }
   for (const Flow* const first = &flows.front(); !can_execute_more(flows.front());) {
     flows.push_back(flows.pop_front());
     if (&flows.front() == first) return false;
@@ -298,9 +319,12 @@ void AdmissionQueue::admit_first_request(Permit permit) {
   ++flow.executing_count;
   flow.last_admission_time = get_cached_time();
   flow.group->rule.count_admission();
+  const bool is_bulk = flow.pool == &get_pool(RequestClass::bulk);
+  if (is_bulk) bulk_limit_.count_admission();
   if (flow.heavy_key != nullptr) flow.pacer.record_admission(get_cached_time());
   std::unique_ptr<Request> request = dequeue_request(flow);
-  queue_delay_.record_value(to_microseconds(get_cached_time() - request->arrival_time));
+  (is_bulk ? bulk_queue_delay_ : queue_delay_)
+      .record_value(to_microseconds(get_cached_time() - request->arrival_time));
   Client& client = *request->client;
   client.execute_request(std::move(request), permit);
 }
@@ -379,6 +403,7 @@ void AdmissionQueue::check_queues() {
   }
   bool needs_check = !heavy_flows_.empty();
   for (Pool& pool : pools_) {
+    if (&pool == &get_pool(RequestClass::bulk)) continue;
     needs_check |= check_group(pool.group);
     // Rejections do not wait for memory.
     IntrusiveList<Flow> unchecked_flows;
@@ -391,6 +416,27 @@ void AdmissionQueue::check_queues() {
     pool.active_flows.splice_back(unchecked_flows);
   }
   if (needs_check) check_timer_.arm_after(get_check_interval());
+  work_available_.notify_all();
+}
+
+void AdmissionQueue::update_bulk_limit() {
+  Pool& pool = get_pool(RequestClass::bulk);
+  const MonotonicTime now = get_cached_time();
+  MonotonicTime oldest_arrival_time = now;
+  IntrusiveList<Flow> unchecked_flows;
+  unchecked_flows.splice_back(pool.active_flows);
+  while (!unchecked_flows.empty()) {
+    Flow& flow = unchecked_flows.pop_front();
+    pool.active_flows.push_back(flow);
+    const Request& oldest = flow.requests.front();
+    const MonotonicTime arrival_time = std::min(oldest.arrival_time, oldest.socket_arrival.latest);
+    oldest_arrival_time =
+        std::min(oldest_arrival_time, std::max(arrival_time, oldest.client->resume_time_));
+  }
+  bulk_limit_.update_limit(options_.lookup_load->get_max_load() == replication::LookupLoad::high,
+                           pool.executing_count, now - oldest_arrival_time);
+  if (pool.queued_bytes + pool.executing_count == 0) return;
+  bulk_timer_.arm_after(BulkLimit::kUpdateInterval);
   work_available_.notify_all();
 }
 

@@ -10,8 +10,10 @@
 #include "cql/statement_kind.h"
 #include "model/token.h"
 #include "protocol/frame.h"
+#include "replication/routing/lookup_load.h"
 #include "runtime/metrics.h"
 #include "runtime/synchronization.h"
+#include "server/admission/bulk_limit.h"
 #include "server/admission/key_pacer.h"
 #include "server/admission/shedding_rule.h"
 
@@ -27,9 +29,10 @@ struct HeavyKey {
   bool operator==(const HeavyKey&) const = default;
 };
 
-// Requests wait only for the memory of their own class, so that a slow one delays no lookup.
-enum class RequestClass : uint8_t { ordinary, large, scan, metadata_change };
-inline constexpr size_t kRequestClassCount = 4;
+// Requests wait only for the memory of their own class, so that a slow one delays no lookup. Bulk
+// requests also wait for the BulkLimit, and are never shed.
+enum class RequestClass : uint8_t { ordinary, large, scan, metadata_change, bulk };
+inline constexpr size_t kRequestClassCount = 5;
 
 // Holds one core's requests from their arrival until the core has time and memory for them. Each
 // heavy key has a flow of its own, each client has one for each class, and the flows take turns.
@@ -42,12 +45,14 @@ class AdmissionQueue {
   class Client;
 
   struct Options {
-    // Of each class. Metadata changes get a fraction of it.
+    // Of each class. Metadata changes and bulk requests get a fraction of it.
     size_t max_executing_bytes = 32_MiB;
     // Beyond this, each client can queue only one request.
     size_t max_queued_bytes = 16_MiB;
     // How long a queue may remain long before it is shed. 0: without limit.
     Duration max_queue_delay = 50ms;
+    // It steers the BulkLimit, so it is required if any request is classified as bulk.
+    replication::LookupLoadMonitor* lookup_load = nullptr;
   };
 
   struct Request : ListNode, PoolAllocated {
@@ -66,6 +71,7 @@ class AdmissionQueue {
     // The connection's keyspace at the first classification, which a later USE must not change.
     std::optional<std::string> keyspace;
     std::optional<cql::StatementKind> statement_kind;  // Absent while it is unknown.
+    bool is_use_statement = false;                     // Set at the compilation of a QUERY.
     std::shared_ptr<void> statement_reservation;       // See StatementCache::reserve_statement().
     std::optional<Duration> timeout;                   // Caches Client::find_timeout().
     // Set by enqueue_request().
@@ -112,6 +118,7 @@ class AdmissionQueue {
 
   // The memory of one class, and the flows that wait for it.
   struct Pool {
+    size_t queued_bytes = 0;
     size_t max_executing_bytes = 0;
     size_t executing_bytes = 0;
     size_t executing_count = 0;  // Without the reserve, like `executing_bytes`.
@@ -144,6 +151,9 @@ class AdmissionQueue {
   };
 
   Pool& get_pool(RequestClass request_class) { return pools_[std::to_underlying(request_class)]; }
+  const Pool& get_pool(RequestClass request_class) const {
+    return pools_[std::to_underlying(request_class)];
+  }
   Flow& get_flow(Client& client, RequestClass request_class);
   Flow& find_or_add_heavy_flow(const HeavyKey& key);
   // Moves the requests of a new heavy key that arrived before it was known.
@@ -168,6 +178,7 @@ class AdmissionQueue {
   bool reject_expired_requests(Flow& flow);
   Duration get_check_interval() const;
   void check_queues();
+  void update_bulk_limit();
   // Ends the requests whose flow has had no admission during their whole timeout. A client that
   // waits only behind its own requests keeps getting back-pressure.
   void expire_starved_requests();
@@ -182,8 +193,11 @@ class AdmissionQueue {
   Timer check_timer_;
   Timer expiry_timer_{[this] { expire_starved_requests(); }};
   MonotonicTime last_check_time_;
+  BulkLimit bulk_limit_;
+  Timer bulk_timer_{[this] { update_bulk_limit(); }};  // Armed while there are bulk requests.
   Histogram& queue_delay_;
   Counter& admission_waits_;
+  Histogram& bulk_queue_delay_;
 };
 
 // A source of requests. It must outlive those that it has enqueued, and their permits.

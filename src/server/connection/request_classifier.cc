@@ -140,10 +140,11 @@ void RequestClassifier::record_response_size(const QueuedRequest& request, SizeE
   }
 }
 
-Duration RequestClassifier::find_timeout(const QueuedRequest& request) {
+Duration RequestClassifier::find_timeout(const cql::Session& session,
+                                         const QueuedRequest& request) {
   // Drivers fail all executions of a statement that they could not prepare.
   if (request.header.opcode == Opcode::prepare) return Duration::max();
-  if (request.header.opcode != Opcode::execute) return processor_.get_default_timeout();
+  if (request.header.opcode != Opcode::execute) return processor_.get_default_timeout(session);
   Bytes body = request.body.view();
   ByteBuffer decompressed_body;
   if (is_compressed(request)) {
@@ -156,9 +157,9 @@ Duration RequestClassifier::find_timeout(const QueuedRequest& request) {
   const Result<protocol::FrameBody> parts = protocol::split_frame_body(request.header, body);
   protocol::ExecuteRequest execute;
   if (parts && protocol::decode_request(parts->message, execute)) {
-    return processor_.find_timeout(execute);
+    return processor_.find_timeout(session, execute);
   }
-  return processor_.get_default_timeout();
+  return processor_.get_default_timeout(session);
 }
 
 }  // namespace widecore::server

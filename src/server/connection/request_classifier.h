@@ -25,7 +25,7 @@ class RequestClassifier {
   std::optional<cql::StatementKind> find_statement_kind(const QueuedRequest& request);
   // Such a request is admitted as ordinary for its compilation, and classified afterwards.
   static bool is_unclassified_query(const QueuedRequest& request);
-  Duration find_timeout(const QueuedRequest& request);
+  Duration find_timeout(const cql::Session& session, const QueuedRequest& request);
 
   struct MemoryEstimate {
     size_t response_bytes = 0;  // 0 if it is unknown.

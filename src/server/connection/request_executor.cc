@@ -1,6 +1,7 @@
 #include "server/connection/request_executor.h"
 
 #include "cluster/cluster_service.h"
+#include "cql/access/authorization.h"
 #include "cql/query_processor.h"
 #include "protocol/request.h"
 #include "replication/hot_keys/hot_key_monitor.h"
@@ -18,9 +19,19 @@ using protocol::OperationKind;
 constexpr size_t kMaxUnsentHandshakeBytes = 4_KiB;
 // A read whose estimate was this many times too small may be executed again.
 constexpr size_t kMaxUnderestimate = 2;
+// A connection with more writes for each of its reads is a bulk load.
+constexpr uint32_t kMaxWritesPerRead = 16;
+constexpr uint32_t kMaxReadCredit = 16 * kMaxWritesPerRead;
 
 bool is_read(const cql::Response& response) {
   return response.error_context.operation == OperationKind::read;
+}
+
+// A QUERY has no kind before its compilation, and a compressed EXECUTE is probably a write.
+bool is_write(const QueuedRequest& request) {
+  if (!request.statement_kind) return request.header.opcode == Opcode::execute;
+  return request.statement_kind == StatementKind::without_rows &&
+         request.header.opcode != Opcode::prepare && !request.is_use_statement;
 }
 
 }  // namespace
@@ -63,7 +74,22 @@ RequestClass RequestExecutor::classify_request(QueuedRequest& request) {
   if (request.header.opcode != Opcode::execute && !request.keyspace) {
     request.keyspace = handshake_.get_session().keyspace;
   }
-  return services_.classifier.classify_request(request);
+  if (cql::Session& session = handshake_.get_session(); session.login) {
+    cql::refresh_service_level(services_.cluster.get_metadata()->get_schema(), session);
+  }
+  const RequestClass request_class = services_.classifier.classify_request(request);
+  return request_class == RequestClass::ordinary && is_bulk_request(request) ? RequestClass::bulk
+                                                                             : request_class;
+}
+
+bool RequestExecutor::is_bulk_request(const QueuedRequest& request) {
+  const WorkloadType workload_type = handshake_.get_session().service_level.workload_type;
+  if (workload_type == WorkloadType::batch) [[unlikely]]
+    return is_write(request) || request.statement_kind == StatementKind::lookup;
+  // A connection with a single request in flight is never delayed.
+  return read_credit_ == 0 && workload_type == WorkloadType::unspecified &&
+         pending_tasks_.get_pending_count() > 1 && is_write(request) &&
+         services_.options.lookup_load->get_max_load() != replication::LookupLoad::none;
 }
 
 size_t RequestExecutor::prepare_request(const QueuedRequest& request) {
@@ -102,7 +128,7 @@ void RequestExecutor::reject_request(const QueuedRequest& request, const HeavyKe
 }
 
 Duration RequestExecutor::find_timeout(const QueuedRequest& request) {
-  return services_.classifier.find_timeout(request);
+  return services_.classifier.find_timeout(handshake_.get_session(), request);
 }
 
 void RequestExecutor::expire_request(const QueuedRequest& request) {
@@ -186,11 +212,15 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
       QueuedRequest& queued = *state->request;
       const bool needs_classification = RequestClassifier::is_unclassified_query(queued);
       queued.statement_kind = cql::get_statement_kind(**statement);
+      queued.is_use_statement = queued.statement_kind == StatementKind::without_rows &&
+                                (*statement)->plan->tables.empty();
+      const bool changes_class =
+          needs_classification && classify_request(queued) != RequestClass::ordinary;
       // Only these can return to the queue.
-      if (queued.statement_kind != StatementKind::without_rows) {
-        queued.timeout = processor.find_timeout(**statement, request.parameters);
+      if (changes_class || queued.statement_kind != StatementKind::without_rows) {
+        queued.timeout = processor.find_timeout(session, **statement, request.parameters);
       }
-      if (needs_classification && classify_request(queued) != RequestClass::ordinary) {
+      if (changes_class) {
         requeue_request(std::move(state));
         co_return;
       }
@@ -279,6 +309,9 @@ void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const 
   output_limiter_.account_unsent_output();
   if (is_read(response)) {
     writer_.expedite_read_response(state->start_time, unfinished_read_count_ != 0);
+    read_credit_ = std::min(read_credit_ + kMaxWritesPerRead, kMaxReadCredit);
+  } else if (read_credit_ != 0) {
+    --read_credit_;
   }
   record_latency(*state, result);
   last_response_time_ = get_cached_time();
@@ -307,6 +340,9 @@ void RequestExecutor::record_latency(const RequestState& state, const Result<>& 
       table_id != TableId() && kind != RequestKind::other) {
     services_.options.table_metrics->record_request(table_id, kind == RequestKind::write, latency,
                                                     !result);
+    if (is_read(state.response) && state.request->request_class == RequestClass::ordinary) {
+      services_.options.lookup_load->record_lookup_latency(latency);
+    }
   }
   if (services_.slow_requests.is_slow(latency)) [[unlikely]] {
     services_.slow_requests.record_request({state.start_time - arrival_time, now - state.start_time,

@@ -48,6 +48,8 @@ class RequestExecutor final : private AdmissionQueue::Client {
   Duration find_timeout(const QueuedRequest& request) override;
   void expire_request(const QueuedRequest& request) override;
 
+  // `request` is otherwise of the ordinary class.
+  bool is_bulk_request(const QueuedRequest& request);
   // Call when the execution of `request` starts. If it may write, the requests that it has
   // overtaken get their timestamps first, so that writes and list appends take effect in the order
   // of their frames.
@@ -76,6 +78,8 @@ class RequestExecutor final : private AdmissionQueue::Client {
   // The requests that have neither started nor been assigned a timestamp.
   IntrusiveList<QueuedRequest::FrameOrderNode> requests_without_timestamp_;
   size_t unfinished_read_count_ = 0;  // Of prepared statements.
+  // Each read raises it and each write lowers it. At 0, the connection sends almost only writes.
+  uint32_t read_credit_ = 0;
   uint64_t request_count_ = 0;
   MonotonicTime last_response_time_;
 };

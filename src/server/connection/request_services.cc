@@ -23,7 +23,8 @@ RequestServices::RequestServices(cql::QueryProcessor& query_processor,
       options(server_options),
       admission({.max_executing_bytes = options.request_memory_bytes,
                  .max_queued_bytes = options.request_memory_bytes / 2,
-                 .max_queue_delay = options.max_queue_delay}) {}
+                 .max_queue_delay = options.max_queue_delay,
+                 .lookup_load = options.lookup_load}) {}
 
 std::unique_ptr<RequestState> RequestServices::acquire_request_state() {
   if (free_request_states_.empty()) return std::make_unique<RequestState>();

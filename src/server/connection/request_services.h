@@ -48,6 +48,7 @@ struct CqlServerOptions {
   security::TlsContext* tls = nullptr;     // Null: plaintext.
   Duration slow_request_threshold{};
   TableMetrics* table_metrics = nullptr;
+  replication::LookupLoadMonitor* lookup_load = nullptr;
 };
 
 // The buffers of one request. They are recycled, so a request normally allocates nothing.
