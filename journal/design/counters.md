@@ -40,6 +40,24 @@ It is needed only if a tombstone that the leader lacks can become purgeable in t
 - The first checker gave increments ascending powers of 4. Of two totals with one version the larger wins, which was then always the later one, and that could hide a reused version. The deltas now descend.
 - Seeds catch five of the eight planted bugs within 14 seeds each. Two others survived 150 seeds, because a restarted node normally catches up before it serves, and a quorum read usually returns the missing version. Directed tests catch those two, and the one of a discarded span.
 - No test fails if a fold reads only the local replica. The leader's own disk has all acknowledged shards of its node, and a rebuild copies from all peers. The read at `ALL` is for a delayed base after a disk loss, and rests on the argument alone.
+- 1,200 seeds passed with the first checker, and 1,200 others with the present one.
+- The audit's `processes`, `disks` and `topology` schedules each passed once with `--counters --backup`: 182,000 acknowledged requests, and 787 with an unknown outcome.
+  An earlier run of all three on one cluster was stopped without a verdict, because a decommission waited for an isolated replica. Latent corruption from `disks` is the probable cause.
+
+## Timings
+
+`tests/drivers/go/counter_benchmark` with gocql at `QUORUM`, 512 requests in flight, three nodes of one core, and the `dev` build. The machine had a load of 60 to 90 on 32 cores,
+so these two runs of 3 s show only rough ratios. Each entry is requests per second, and the CPU time of all nodes for one request.
+
+| Keys | Run | Increments | `bigint` writes | Counter reads | `bigint` reads |
+|---|---|---|---|---|---|
+| 1 | 1 | 30,000, 23 µs | 33,000, 26 µs | 31,000, 13 µs | 41,000, 11 µs |
+| 1 | 2 | 67,000, 8.0 µs | 51,000, 12 µs | 46,000, 5.8 µs | 60,000, 5.2 µs |
+| 1,000,000 | 1 | 50,000, 42 µs | 64,000, 25 µs | 113,000, 15 µs | 65,000, 22 µs |
+| 1,000,000 | 2 | 47,000, 32 µs | 53,000, 21 µs | 61,000, 15 µs | 46,000, 18 µs |
+
+The target of 50,000 increments per second on one key was met in one run of two; plain writes were as slow in the other. Of the million keys about 14% existed, and all fitted in memory.
+A quiet machine and data larger than memory remain to be measured. One statement that increments 100, 1,000 or 10,000 rows of a partition took 6 to 8, 8 to 13 and 59 to 86 ms.
 
 ## Costs
 
