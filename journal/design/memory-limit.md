@@ -60,3 +60,7 @@ Peaks in MiB on one core of 512 MiB with a full cache; the limit is 570. Single 
 The arena had the size of the budget and is resident from the start, so a node of 512 MiB peaked at 104% of it. From that size, the arena now has one segment of 32 MiB less,
 which the heap's target of 90% does not need. What a burst needs beyond it comes from the system, and is resident only as far as it is used. A development build on one core of 512 MiB,
 with a full cache and overloaded by `bid-lookup` for 80 s, peaked at 509 MiB (one run). In a smaller budget the same room would cost a tenth of the cache or more.
+
+That does not lower the peak of an overload, in which the allocator's unused memory dominates. After the large reads and the 2,000 connections of `test_memory_limit.py`, nine runs with
+the whole arena peaked at 533 to 564 MiB, and ten with the smaller one at 534 to 562. **An eleventh reached 601 MiB** and failed the limit of 570, on a busy machine. Whether the smaller arena
+makes that more likely is not known.

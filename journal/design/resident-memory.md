@@ -43,6 +43,25 @@ A lookup took 1.01 disk reads in all of them.
 **Costs**, all calculated: LZ4 takes about 0.5 us per operation of `bid-lookup`, about what the avoided misses save. A read of a failed peer's keys decompresses its blocks,
 and fewer of its small runs are resident.
 
+## On real nodes
+
+**With the [dense form](dense-partitions.md), against a build with neither.** Release builds on the quiet machine, two clusters of six nodes side by side, 256 MiB per core, 24,000 operations/s per core,
+four runs of 28 s. The older build also had a change to the quorum checks that saves about 0.06 sends per operation. The shares of late reads were equal.
+
+| | Before | After |
+|---|---|---|
+| Disk reads per lookup | 0.222, 0.228, 0.235, 0.244 | 0.187, 0.191, 0.198, 0.206 |
+| Bytes written per byte of new rows | 13.4, 12.4, 12.1, 15.1 | 11.5, 11.2, 10.4, 12.8 |
+| CPU per operation, us | 32.9, 32.6, 32.1, 32.3 | 31.9, 32.4, 33.2, 33.5 |
+
+**The compression and the earlier start by themselves.** One development build, side by side with compression disabled, on a busy machine: 3 x 1 core of 96 MiB, 80,000 users, half of the
+operations writes, three runs of 100 s. The cache of one node grew from about 43.5 to 47 MB, and the files ended 11% smaller. The disk reads are too noisy to show that gain, because late reads were hedged.
+
+| | Disabled | Default |
+|---|---|---|
+| Bytes written per byte of new rows | 13.9, 17.9, 18.6 | 13.5, 17.6, 17.9 |
+| Disk reads per lookup | 0.32, 0.29, 0.32 | 0.33, 0.27, 0.32 |
+
 ## Wrong guesses
 
 - **The freed memory is free.** Standby runs took it, because their rule gave them whatever the read spans left.
