@@ -181,3 +181,18 @@ def test_timeout_replaces_the_configured_ones(secured: SecuredCluster) -> None:
         measure_timeout_s("INSERT INTO items (k, v) VALUES (4, 1)")
         measure_timeout_s("SELECT v FROM items WHERE k = 4")
         assert measure_timeout_s("SELECT v FROM items WHERE k = 4 USING TIMEOUT 200ms") >= 0.2
+
+
+def test_levels_survive_a_crash_of_all_nodes(secured: SecuredCluster) -> None:
+    secured.superuser.execute("CREATE ROLE exporter")
+    secured.superuser.execute("CREATE SERVICE LEVEL exporting WITH timeout = 500ms")
+    secured.superuser.execute("ATTACH SERVICE LEVEL exporting TO exporter")
+    for node in secured.cluster.nodes:
+        node.kill_process()
+    secured.cluster.start_all_nodes()
+    provider = PlainTextAuthProvider("admin", PASSWORD)
+    secured.superuser = secured.cluster.open_session(auth_provider=provider)
+    options = select_rows(secured.superuser, "LIST EFFECTIVE SERVICE LEVEL OF exporter")
+    assert ("timeout", "exporting", "500ms") in options
+    secured.superuser.execute("DROP ROLE exporter")
+    secured.superuser.execute("DROP SERVICE LEVEL exporting")
