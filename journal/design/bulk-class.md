@@ -19,6 +19,7 @@ It needs only 13,300.
 ## Results
 
 Twelve nodes x 1 core of 256 MiB on one disk, 8,000 operations/s per core, and 2,048 writes in flight. One run each, of 13 s with the limit.
+They are of a prototype with a fixed latency threshold.
 
 | Variant | Late reads | Refresh, writes/s per core |
 |---|---|---|
@@ -40,10 +41,12 @@ The figures are from the simulator: three cores, 12,000 operations/s, and 2,048 
 - **A full flush backlog as a second signal** cost throughput and gained nothing: 9,900 writes/s instead of 34,800 on a cluster with spare time. With little memory a flush is often at that backlog.
 - **An increase in every interval** would let the limit grow during a stall, which then ends in a burst. It now waits until the whole limit has been admitted again.
   One step for each such round was too slow on a link of 20 ms, where a stream waited 940 ms. The steps now accumulate up to a factor of 2, and it waits 670 ms.
+- **Every read as a sample.** On a slow network, a driver's queries of system tables were the fastest reads, so all lookups counted as late. Only reads of user tables count now.
 
 ## Costs
 
 - A stream of writes on connections of its own waits for up to about 700 ms if a core is over 75% busy or has late lookups, and the stream needs more than 8 writes in flight there. `workload_type = 'interactive'` exempts it.
 - Bulk requests are never shed, so an open-loop writer that exceeds the capacity is slowed by TCP and times out at its client.
+- On a network with a round trip of over 1 ms, lookups at `ONE` make those at `QUORUM` count as late, which keeps a bulk load at the least limit.
 - An unprepared bulk statement is compiled twice.
 - A coordinator that is no replica sees only its own load, because forwarded writes do not carry that byte.
