@@ -32,6 +32,7 @@ class CacheDemotionTest : public testing::Test {
     ReadResult actual;
     if (!cache_.read_partition(key, command, actual)) {
       if (const PackedPartition* cached = cache_.find_partition(key)) {
+        EXPECT_TRUE(allows_gaps_) << "a cached partition missed, index " << index;
         EXPECT_NE(cached->get_blocks(), nullptr) << "only a split partition can have a gap";
         cache_.remove_partition(key);
       }
@@ -66,6 +67,8 @@ class CacheDemotionTest : public testing::Test {
   RowCache cache_{1_MiB, 1};
   std::array<ByteBuffer, kPartitionCount> partitions_;
   Random random_{1};
+  // Set if a test lets partitions grow until the cache splits them and evicts single blocks.
+  bool allows_gaps_ = false;
 };
 
 TEST_F(CacheDemotionTest, FollowsTheShareOfGroupedReads) {
@@ -79,6 +82,7 @@ TEST_F(CacheDemotionTest, FollowsTheShareOfGroupedReads) {
 TEST_F(CacheDemotionTest, KeepsItsHitsWhileAppendsEnlargeThePartitions) {
   constexpr size_t kReadPartitionCount = 150;
   constexpr int kReadCount = 60'000;
+  allows_gaps_ = true;
   Simulation simulation(1);
   SimulatedMachine& machine = simulation.add_machine({});
   machine.start_process([]() -> Task<> { co_return; });
@@ -191,6 +195,49 @@ TEST_F(CacheDemotionTest, GivesSameResultsForLimitedReadsUnderDeletions) {
                          cache_.find_partition(cache_.hash_key(make_key(key_bytes))) == nullptr;
   }
   EXPECT_GT(demoted_hit_count, 2000);
+}
+
+// The partitions have static cells, collections, range tombstones and expiring cells.
+TEST_F(CacheDemotionTest, GivesSameResultsForAllKindsOfChangeAndSlice) {
+  allows_gaps_ = true;
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.add_machine({});
+  machine.start_process([]() -> Task<> { co_return; });
+  WorkloadGenerator generator(3);
+  const auto draw_changes = [&] {
+    std::vector<Change> changes = generator.draw_changes(kGroupCount, 2 * kGroupSize);
+    // The expiry times then lie on both sides of RowSubset::valid_until.
+    for (Change& change : changes) {
+      if (change.liveness.ttl_seconds != 0) change.liveness.expiry *= 50;
+    }
+    return changes;
+  };
+  for (size_t index = 0; index < kPartitionCount; ++index) {
+    for (size_t count = index % 8; count != 0; --count) write_partition(index, draw_changes());
+  }
+  ByteBuffer ranges;
+  size_t irregular_demoted_hit_count = 0;
+  for (WallSeconds now = 1000; now < 100'000 && !HasFailure(); ++now) {
+    if (now % 200 == 0) simulation.run_task(machine, [&] { return cache_.compress_partitions(); });
+    const size_t index = random_.draw_below(1 + random_.draw_below(kPartitionCount));
+    if (random_.draw_bool(0.1)) write_partition(index, draw_changes());
+    const std::string prefix = make_group_prefix(random_.draw_below(kGroupCount));
+    const std::string end = (random_.draw_bool(0.5) ? prefix : "") + kAfterSuffix;
+    ranges.clear();
+    append_range(ranges, {prefix, end});
+    const auto row_limit = static_cast<uint32_t>(random_.draw_between(1, 3));
+    const Slice slices[] = {{.row_limit = 4 * row_limit, .group_component_count = 1},
+                            {.ranges = ranges, .row_limit = row_limit},
+                            {.row_limit = 8 * row_limit}};
+    const bool is_irregular = random_.draw_bool(0.05);
+    const Slice slice = is_irregular ? generator.draw_slice(kGroupCount, 2 * kGroupSize, ranges)
+                                     : slices[random_.draw_below(3)];
+    const std::string key_bytes = std::to_string(index);
+    irregular_demoted_hit_count +=
+        read_partition(index, slice, now) && is_irregular &&
+        cache_.find_partition(cache_.hash_key(make_key(key_bytes))) == nullptr;
+  }
+  EXPECT_GT(irregular_demoted_hit_count, 100);
 }
 
 }  // namespace
