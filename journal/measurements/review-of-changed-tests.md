@@ -212,6 +212,30 @@ Another independent model compared these tests with `9e2e314e`.
 | `FetchedCreationsTest` (`32e7c8c2`) | As strict. The restored test has the original steps and assertions, and waits 5 s instead of 1 s before it edits the stored state. The former expected failure now requires three refusals on two nodes |
 | `last_copies_are_discarded` has a third substitution (`52476b7c`) | The checker and the faults are unchanged, and seed 149 again failed only with the bug. But **the planted bug is larger**: it also removes a delivery check that `9e2e314e` already had, so no seed shows the loss of the quorum condition alone. Accepted, because the entry of `9e2e314e` could not compile: it assigned `Result<>` to `Result<bool>` |
 
+## Ninth review
+
+A ninth independent model read the changes to existing tests from `21aa0b07` to `01e05291`.
+
+| Change | Verdict |
+|---|---|
+| A node may exit once after the restore of a copy from before a data loss (`24302fc8`) | The old check was wrong, but the new one was **less strict** than needed: an unused allowance lasted for the rest of the seed, and covered any status. It now covers only `EXIT_FAILURE`, and ends when the node is verified. 600 seeds with wipes and rollbacks pass, and the last 450 used it three times |
+| The reads of `CacheDemotionTest` accept a miss on a split partition (`17be3745`) | **Less strict** for the existing tests, which pass without that. It now applies only to the new tests that let partitions grow |
+| `demoted_heads_never_expire` names `RowSubsetTest` (`8082024e`) | Accepted. The bug is detected in `RowSubset`, to which the check has moved |
+| `EverySixthJoinCompletesTheGroupsAndNoTokenMoves` starts at 42 nodes instead of 40 (`efdcb541`) | Accepted as a cost of the design. A cluster formed with 40 nodes had to reach four peers per node, and may now keep six. Its new test allows half the imbalance, but measures it within each rack |
+| `TokenGroupingTest` forms nine nodes and adds one (`efdcb541`) | As strict. It keeps the vacancies that the tests need |
+| `DroppedWritesAreCopiedFromAFullNodeThatCannotSaveItsState` expects no loss (`55ecfed4`) | The old test was wrong: it required a false rollback. The count is still exact |
+| `FullDiskBootTest`, `NewPartnerWaiverTest` | Stricter. Expected failures became ordinary tests, and the second also checks the rows |
+| The seven `SimulationKnownIssueSeed*` tests are deleted (`9eea237a`) | Accepted. They required failures. Five seeds have fixes with directed tests, one showed the wrong check above, and the last was matched to `FailedDiskTest.KnownIssueUnsyncedWrites*` by its log only |
+| The campaign does not wait for the waiver of a joined node (`f9b17a9a`) | Stricter, but the campaign was not run with it |
+| Timestamp refusals and the end of a clock error in random seeds (`a1fed80e`) | Stricter |
+| A tenth of the seeds have `rolling_upgrade` (`a1fed80e`) | No check is weaker, but these seeds lack rollbacks, clones, late writes and large values, so a sweep has a tenth fewer of those |
+| `take_slow_backup` writes 1,500 rows instead of 600 | As strict. It still asserts that the snapshots outlast the purge |
+| `test_upgrade_fails_no_write` runs both restart procedures | Stricter |
+| The slow log says `multi_read`; `sum_metric` and two monitors request `detail=cores`; `RequestLatencyIncludesTheWaitForAdmission` finds its histogram by kind (`98f717a3`) | As strict. They read the same values, and new tests check the sums of the default output |
+| The parser and the schema no longer refuse counters (`a360390c`) | Accepted. The feature exists, and a table that mixes counters with other columns is still refused |
+| `hedge_reuses_check_of_another_pair`, `batch_is_not_logged`, `demoted_heads_take_a_deletion` | The same bugs at their new locations; from reading |
+| Types for ids and epochs, renamed fences, `ReadRoleTest`'s values, the options of the audit and of `scale.throughput` | As strict. No expected value or default changed |
+
 ## Checks that were loosened earlier
 
 | Check | State |

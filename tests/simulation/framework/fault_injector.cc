@@ -104,10 +104,16 @@ Result<> FaultInjector::restart_exited_nodes() {
   cluster_.confirm_disks_beside_lost_voters();
   for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
     const std::optional<int> exit_status = cluster_.get_machine(node).get_exit_status();
-    if (!exit_status) continue;
+    if (!exit_status) {
+      // A superseded node must stop before it has verified its disk.
+      if (cluster_.is_verified(node)) superseded_nodes_.erase(node);
+      continue;
+    }
+    const bool is_superseded = superseded_nodes_.contains(node) && exit_status == EXIT_FAILURE;
+    if (is_superseded) superseded_nodes_.erase(node);
     // A node is refused if it has been removed, or if the node that it replaces still seems up.
     if (exit_status != 0 && !nodes_with_disk_errors_.contains(node) &&
-        !settings_.has_topology_changes() && superseded_nodes_.erase(node) == 0) {
+        !settings_.has_topology_changes() && !is_superseded) {
       return make_error(ErrorCode::internal, "node{} exited with status {}", node, *exit_status);
     }
     cluster_.start_node(node);

@@ -39,7 +39,7 @@ class FaultInjector {
   void keep_node_down(size_t node);
   // From now on, the node may exit with an error status.
   void allow_failure_exit(size_t node) { nodes_with_disk_errors_.insert(node); }
-  // The node may exit with an error status once, when it learns of a later address claim.
+  // Until it is verified, the node may exit once, when it learns of a later address claim.
   void allow_superseded_exit(size_t node) { superseded_nodes_.insert(node); }
   // Call when the disk of `node` becomes full, faulty or corrupt. Implies allow_failure_exit().
   void record_disk_fault(size_t node);
