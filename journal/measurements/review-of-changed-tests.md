@@ -214,7 +214,7 @@ Another independent model compared these tests with `9e2e314e`.
 
 ## Ninth review
 
-A ninth independent model read the changes to existing tests from `21aa0b07` to `01e05291`.
+A ninth independent model read the changes to existing tests from `21aa0b07` to `87177c88`.
 
 | Change | Verdict |
 |---|---|
@@ -234,6 +234,7 @@ A ninth independent model read the changes to existing tests from `21aa0b07` to 
 | The slow log says `multi_read`; `sum_metric` and two monitors request `detail=cores`; `RequestLatencyIncludesTheWaitForAdmission` finds its histogram by kind (`98f717a3`) | As strict. They read the same values, and new tests check the sums of the default output |
 | The parser and the schema no longer refuse counters (`a360390c`) | Accepted. The feature exists, and a table that mixes counters with other columns is still refused |
 | `hedge_reuses_check_of_another_pair`, `batch_is_not_logged`, `demoted_heads_take_a_deletion` | The same bugs at their new locations; from reading |
+| The scenario `refresh` loads a new table | As strict; from reading. The former scenario remains as `write-surge`, with the same traffic and checks |
 | Types for ids and epochs, renamed fences, `ReadRoleTest`'s values, the options of the audit and of `scale.throughput` | As strict. No expected value or default changed |
 
 ## Checks that were loosened earlier
