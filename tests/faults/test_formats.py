@@ -32,6 +32,7 @@ from harness.formats import replace_checksummed_bytes
 from harness.load import create_records_table, find_wrong_keys, write_records
 
 ARCHIVES = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
+FIRST_ARCHIVE_WITH_COUNTERS = "version8"  # It also has an alias.
 # The metadata holds the node's address. In a private network namespace it is always free.
 NODE_ADDRESS = "127.0.18.11"
 MAX_TTL_S = 20 * 365 * 86400
@@ -100,6 +101,9 @@ def write_archive(path: Path) -> None:
         shutil.copytree(snapshot, snapshot.with_name("copy"))
         write_large_partition(session)
         write_compressed_tables(session)
+        session.execute("CREATE ALIAS current FOR records")
+        session.execute("CREATE TABLE totals (key int PRIMARY KEY, total counter)")
+        session.execute("UPDATE totals SET total = total + 5 WHERE key = 0")
         node.run_admin_command("repair")
         node.run_admin_command("flush")
         node.run_admin_command("compact")
@@ -110,6 +114,7 @@ def write_archive(path: Path) -> None:
         assert node.sum_metric("widecore_sstable_compression_saved_bytes_total") > 100_000
         write_records(session, range(50, 100))
         session.execute("DELETE FROM records WHERE key = 2")
+        session.execute("UPDATE totals SET total = total + 2 WHERE key = 0")
         node.kill_process()
         with tarfile.open(path, "w:xz") as archive:
             archive.add(node.data_directory, "data")
@@ -125,6 +130,11 @@ def test_node_reads_an_archived_data_directory(archive: Path, tmp_path: Path) ->
         session.set_keyspace("ks")
         assert find_wrong_keys(session, range(100)) == [1, 2]
         assert select_rows(session, "LIST ROLES") == [("reader", False, False)]
+        if archive.name >= FIRST_ARCHIVE_WITH_COUNTERS:
+            session.execute("UPDATE totals SET total = total + 1 WHERE key = 0")
+            assert select_rows(session, "SELECT total FROM totals") == [(8,)]
+            assert select_rows(session, "SELECT count(*) FROM current") == [(98,)]
+            session.execute("DROP ALIAS current")
         session.execute("TRUNCATE records")
         [table] = cluster.nodes[0].run_admin_command("restore", "--name=backup")["tables"]
         # A snapshot of version 1 does not record its ranges.
