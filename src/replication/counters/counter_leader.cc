@@ -162,7 +162,11 @@ Task<Result<>> CounterLeader::run_round(PartitionKey key, const Batch& batch) {
       get_timestamp_bounds(*directory_.find_table(key.table_id), key.token, options.creation_time);
   CounterWriter writer;
   if (Result<> status = co_await read_all_versions(key, options, counters, writer); !status) {
-    status.error().outcome = WriteOutcome::not_applied;
+    Error& error = status.error();
+    if (error.code == ErrorCode::corruption || error.code == ErrorCode::io_error) {
+      error = {ErrorCode::replica_failure, std::move(error.message), {.required = 1, .failed = 1}};
+    }
+    error.outcome = WriteOutcome::not_applied;
     co_return status;
   }
   const ByteBuffer partition = co_await counters.encode_totals(writer, bounds);

@@ -211,5 +211,29 @@ TEST_F(CounterTest, NodeWithAFullDiskLetsAnotherReplicaLead) {
             2);
 }
 
+TEST_F(CounterTest, IncrementThatNoLeaderCanReadIsAReplicaFailure) {
+  ASSERT_OK(add_delta(0, 1, all));
+  for (const size_t node : cluster.list_active_nodes()) {
+    SimulatedMachine& machine = cluster.get_machine(node);
+    ASSERT_OK(simulation.run_task(
+        machine, [&] { return cluster.get_first_core(node).store->compact_sstables(); }));
+  }
+  for (const size_t node : cluster.list_active_nodes()) {
+    cluster.get_machine(node).kill_process();
+    cluster.start_node(node);
+  }
+  wait_for_all_nodes();
+  for (const size_t node : cluster.list_active_nodes()) {
+    cluster.evict_cached_rows(node);
+    SimulatedDisk& disk = cluster.get_machine(node).get_disk();
+    for (const std::string& path : disk.list_files()) {
+      if (path.ends_with(".sst")) disk.corrupt_byte(path, 10);
+    }
+  }
+  const Result<ByteBuffer> reply = add_delta(0, 1);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::replica_failure) << reply.error().message;
+}
+
 }  // namespace
 }  // namespace widecore::simulation
