@@ -7,6 +7,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 
 - [Address changes](design/address-changes.md)
 - [New requests are read last](design/admission-order.md)
+- [Aliases](design/aliases.md)
 - [Atomic repair of large partitions](design/atomic-partition-copies.md)
 - [Atomic partitions in snapshots and restores](design/atomic-restore.md)
 - [Read repair that is atomic and bounded](design/bounded-read-repair.md)
@@ -22,6 +23,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Classic reads and internode connections](design/classic-reads.md)
 - [Client connections and admission](design/client-connections.md)
 - [Clock steps and paused nodes](design/clock-steps.md)
+- [Cluster backups](design/cluster-backup.md)
 - [The cluster id and the machine fingerprint](design/cluster-identity.md)
 - [Cost per node in a large cluster](design/cluster-size.md)
 - [Commit log](design/commit-log.md)

@@ -7,7 +7,7 @@ BUILD_PACKAGES=(
   clang-19 lld-19 llvm-19 cmake ninja-build
   libabsl-dev libargon2-dev libcli11-dev libfmt-dev libhttp-parser-dev libisal-dev liblz4-dev
   libmimalloc-dev libssl-dev liburing-dev libxxhash-dev libyaml-cpp-dev libzstd-dev
-  nlohmann-json3-dev tzdata
+  libcurl4-openssl-dev libpugixml-dev nlohmann-json3-dev tzdata
 )
 TEST_PACKAGES=(
   clang-format-19 clang-tidy-19 libbenchmark-dev libclang-rt-19-dev libgmock-dev libgtest-dev

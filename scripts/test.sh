@@ -16,7 +16,14 @@ run_unit_tests() {
   ctest --test-dir "build/$1" --parallel "$(nproc)" --output-on-failure --no-tests=error --progress
 }
 
+# Debian has no S3 server. Without this one, the tests of backups to S3 are skipped.
+install_s3_server() {
+  [[ ! -x build/seaweedfs/bin/weed ]] && command -v micromamba >/dev/null || return 0
+  micromamba create --quiet --yes --prefix "$PWD/build/seaweedfs" --channel conda-forge seaweedfs=4.18
+}
+
 run_process_tests() {
+  [[ $1 != integration ]] || install_s3_server
   [[ $1 != integration ]] || unpack_packages build/prometheus bookworm prometheus
   configure_preset dev
   cmake --build build/dev --target widecore bidder_example --parallel "$(nproc)"

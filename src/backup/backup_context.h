@@ -43,13 +43,15 @@ struct BackupServices {
 // Ownership: core 0, until the process ends.
 struct BackupContext {
   const std::string data_directory;
+  const std::string s3_config_file;
   const std::chrono::seconds purge_margin;
   const std::chrono::seconds& dropped_table_retention;  // The setting can be reloaded.
   const std::vector<BackupServices> services_by_core;
   cluster::ClockService& clock;
   convergence::PurgeService& purge;
   convergence::RecoveryService& recovery;
-  Semaphore snapshot_mutex{1};  // Held while a snapshot is created or deleted.
+  Semaphore snapshot_mutex{1};        // Held while a snapshot is created or deleted.
+  Semaphore cluster_backup_mutex{1};  // See begin_backup_command().
 
   // The services of the calling core.
   const BackupServices& get_services() const { return services_by_core[get_core_id()]; }

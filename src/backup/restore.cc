@@ -3,15 +3,12 @@
 #include "backup/backup_context.h"
 #include "backup/partition_converter.h"
 #include "backup/partition_restorer.h"
-#include "backup/replica_retries.h"
 #include "backup/restore_ledger.h"
-#include "backup/restored_floors.h"
+#include "backup/restore_targets.h"
 #include "backup/snapshot_format.h"
 #include "backup/snapshot_horizons.h"
 #include "backup/snapshot_reader.h"
 #include "cluster/cluster_service.h"
-#include "convergence/purge/purge_service.h"
-#include "model/features.h"
 #include "model/legacy_keys.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
@@ -22,96 +19,11 @@ namespace {
 
 constexpr size_t kProgressStepBytes = 128_KiB;
 
-struct RestoreTarget {
-  std::shared_ptr<const TableSchema> table;
-  std::shared_ptr<const TableSchema> source;
-  PartitionConverter converter;
-  const SnapshotOrigin* origin = nullptr;  // Null for format version 1.
-  bool includes_damaged_spans = false;
-  uint32_t source_replication_factor = 0;
-};
-using RestoreTargets = std::map<TableId, RestoreTarget>;  // By the snapshot's table id.
-
 // What one core has omitted.
 struct RestoreOmissions {
   bool has_corrupt_blocks = false;
   bool has_damaged_spans = false;
 };
-
-// For a snapshot without an origin, a table that still exists is the evidence.
-bool is_from_this_cluster(const SnapshotManifest& manifest,
-                          const cluster::ClusterMetadata& metadata) {
-  if (manifest.origin) return manifest.origin->cluster_id == metadata.get_topology().cluster_id;
-  return std::ranges::any_of(list_tables(manifest.schema), [&](const auto& source) {
-    const auto table = metadata.get_schema().find_table(source->keyspace, source->name);
-    return table != nullptr && table->uuid == source->uuid;
-  });
-}
-
-Result<std::shared_ptr<const TableSchema>> find_explicit_target(const Schema& schema,
-                                                                const TableList& sources,
-                                                                const std::string& name) {
-  if (sources.size() != 1 || name.contains(',')) {
-    return make_error(ErrorCode::invalid_argument,
-                      "--into needs one target and one of the snapshot's tables, but {} are "
-                      "selected; use --table",
-                      sources.size());
-  }
-  const std::string qualified_name =
-      name.contains('.') ? name : fmt::format("{}.{}", sources[0]->keyspace, name);
-  ASSIGN_OR_RETURN(const Schema selected,
-                   select_tables(schema, {.tables = qualified_name}, "the cluster"));
-  const TableList targets = list_tables(selected);
-  if (targets.size() == 1) return targets[0];
-  return make_error(ErrorCode::invalid_argument,
-                    "--into needs one table, but alias {} writes {} tables", qualified_name,
-                    targets.size());
-}
-
-Result<RestoreTargets> match_tables(const SnapshotManifest& manifest,
-                                    const cluster::ClusterMetadata& metadata,
-                                    const RestoreRequest& request, RestoreSummary& summary) {
-  const Schema& schema = metadata.get_schema();
-  ASSIGN_OR_RETURN(const Schema selected_schema,
-                   select_tables(manifest.schema, request.selection, "the snapshot"));
-  const TableList sources = list_tables(selected_schema);
-  const bool is_same_cluster = is_from_this_cluster(manifest, metadata);
-  RestoreTargets targets;
-  for (const auto& source : sources) {
-    auto target = schema.find_table(source->keyspace, source->name);
-    if (request.target_table) {
-      ASSIGN_OR_RETURN(target, find_explicit_target(schema, sources, *request.target_table));
-    }
-    if (target == nullptr) {
-      summary.skipped_tables.push_back(format_table_name(*source));
-      continue;
-    }
-    // Clusters that applied the same statements have equal table UUIDs.
-    const bool is_same_table = is_same_cluster && source->uuid == target->uuid;
-    ASSIGN_OR_RETURN(
-        PartitionConverter converter,
-        PartitionConverter::create(*source, *target, is_same_table, request.skips_missing_columns));
-    for (const std::string& column : converter.get_skipped_columns()) {
-      summary.skipped_columns.push_back(fmt::format("{}.{}", format_table_name(*target), column));
-    }
-    summary.targets.push_back(target);
-    targets[source->table_id] = {
-        target,
-        source,
-        std::move(converter),
-        manifest.origin ? &*manifest.origin : nullptr,
-        request.includes_damaged_spans,
-        manifest.schema.keyspaces.at(source->keyspace)->replication.get_total_factor()};
-  }
-  if (!summary.skipped_tables.empty() &&
-      (targets.empty() || request.selection.tables || !is_same_cluster)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "table {} does not exist; first run the snapshot's schema.cql, or select "
-                      "other tables with --table",
-                      summary.skipped_tables[0]);
-  }
-  return targets;
-}
 
 Result<> check_target_is_unchanged(const BackupServices& services, const TableSchema& target) {
   return check_table_is_unchanged(services.cluster.get_metadata()->get_schema(), target,
@@ -148,69 +60,6 @@ Task<Result<std::vector<Snapshot>>> load_chain(const std::string& data_directory
     candidates.erase(base);
   }
   co_return chain;
-}
-
-// An expired cell must not be purged before the versions that it hides arrive from another node's
-// snapshot. Returns the result of PurgeService::suspend_purging().
-Task<Result<WallSeconds>> hold_purging(BackupContext& context, const TableList& tables) {
-  std::vector<TableId> table_ids;
-  for (const auto& table : tables) table_ids.push_back(table->table_id);
-  co_return co_await call_replicas_with_retries(
-      [&] { return context.purge.suspend_purging(table_ids); });
-}
-
-// Call it after hold_purging(): if the cluster has no floors yet, its upgrade estimates them from
-// the holds.
-Task<Result<>> raise_timestamp_floors(BackupContext& context, const SnapshotManifest& manifest,
-                                      const RestoreTargets& targets, Duration purge_margin) {
-  const auto metadata = context.get_services().cluster.get_metadata();
-  if (!is_feature_enabled(metadata->get_schema(), Feature::timestamp_floors)) co_return Result<>();
-  const WallSeconds max_time = context.purge.get_clock().get_median_seconds() - purge_margin / 1s;
-  const bool is_same_cluster = manifest.origin && is_from_this_cluster(manifest, *metadata);
-  FloorChange change;
-  for (const auto& [source_id, target] : targets) {
-    // The floors of the snapshot's own table cover all that it has purged.
-    if (is_same_cluster && source_id == target.table->table_id) continue;
-    add_restored_floors(manifest, *target.source, metadata->get_schema(), target.table->table_id,
-                        max_time, change);
-    co_await yield_if_needed();
-  }
-  if (change.raised_floors.empty() && change.estimated_floors.empty()) co_return Result<>();
-  co_return co_await call_replicas_with_retries(
-      [&] { return context.get_services().cluster.change_schema(change); });
-}
-
-// A snapshot of format version 1 may have any range, and may lack a deletion of any age.
-SnapshotOrigin estimate_origin(BackupContext& context, const convergence::PurgeState& state,
-                               const RestoreTarget& target) {
-  SnapshotOrigin origin;
-  origin.placements[target.source->keyspace].ranges.push_back({.delivered_time = 0});
-  // A table without writes may be that of a new cluster that applied the same statements.
-  if (target.source->uuid == target.table->uuid &&
-      state.find_first_write_time(target.table->table_id)) {
-    origin.cluster_id = context.get_services().cluster.get_metadata()->get_topology().cluster_id;
-  }
-  return origin;
-}
-
-Task<Result<>> check_no_deletion_is_purged(BackupContext& context, const RestoreTargets& targets,
-                                           const TableList& tables) {
-  CO_ASSIGN_OR_RETURN(const convergence::PurgeState state, co_await call_replicas_with_retries([&] {
-                        return fetch_purge_state(context, tables);
-                      }));
-  for (const auto& [source_id, target] : targets) {
-    co_await yield_if_needed();
-    const SnapshotOrigin estimate = estimate_origin(context, state, target);
-    const SnapshotOrigin& origin = target.origin ? *target.origin : estimate;
-    if (!may_have_purged_deletions(context, state, origin, *target.source, *target.table)) continue;
-    co_return make_error(
-        ErrorCode::conflict,
-        "nothing was restored: table {} may have purged deletions that followed the snapshot "
-        "(gc_grace_seconds={}), so deleted data would return; TRUNCATE it first, restore --into a "
-        "new table, or accept that with --allow-purged-deletions",
-        format_table_name(*target.table), target.table->options.gc_grace_seconds);
-  }
-  co_return Result<>();
 }
 
 // Releases 0.1.0 and 0.2.0 omitted from a snapshot what they purged while they took it, and did not
@@ -379,9 +228,10 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
   CO_ASSIGN_OR_RETURN(const auto chain, co_await load_chain(data_directory, std::move(snapshot)));
   const SnapshotManifest& manifest = chain[0].manifest;
   RestoreSummary summary{chain[0].directory};
-  CO_ASSIGN_OR_RETURN(
-      const RestoreTargets targets,
-      match_tables(manifest, *context.get_services().cluster.get_metadata(), request, summary));
+  const auto metadata = context.get_services().cluster.get_metadata();
+  CO_ASSIGN_OR_RETURN(const RestoreTargets targets,
+                      match_tables(manifest, metadata->get_schema(),
+                                   is_from_this_cluster(manifest, *metadata), request, summary));
   for (const Snapshot& part : chain) CO_RETURN_IF_ERROR(co_await check_data_files(part));
   if (!request.allows_purged_deletions) {
     CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(context, targets, summary.targets));

@@ -8,7 +8,6 @@
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/recovery/recovery_service.h"
-#include "cql/system/describe.h"
 #include "model/features.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
@@ -181,34 +180,9 @@ class CoreSnapshotWriter {
   std::optional<SnapshotIndexCursor> base_index_;
 };
 
-Result<std::string> format_schema_script(const Schema& schema) {
-  ASSIGN_OR_RETURN(const cql::DescribeResult description,
-                   cql::execute_describe({cql::DescribeStatement::Subject::schema}, {schema, {}}));
-  std::string script;
-  for (const std::vector<std::string>& row : description.rows) script += row.back() + "\n\n";
-  return script;
-}
-
 Task<Result<>> write_schema_script(const Snapshot& snapshot) {
   CO_ASSIGN_OR_RETURN(const std::string script, format_schema_script(snapshot.manifest.schema));
   co_return co_await replace_file(snapshot.directory + "/schema.cql", script);
-}
-
-// A dropped table or column leaves holes in the files, and a value with a new field does not fit
-// the snapshot's schema.
-Result<> check_schema_was_stable(const Schema& current_schema, const Schema& selected_schema) {
-  for (const auto& table : list_tables(selected_schema)) {
-    RETURN_IF_ERROR(check_table_is_unchanged(current_schema, *table, "the snapshot"));
-    const auto current = current_schema.find_table(table->keyspace, table->name);
-    for (const ColumnSchema& column : table->columns) {
-      if (std::ranges::find(current->columns, column.id, &ColumnSchema::id)->type != column.type) {
-        return make_error(ErrorCode::conflict,
-                          "the type of column {}.{} changed during the snapshot",
-                          format_table_name(*table), column.name);
-      }
-    }
-  }
-  return {};
 }
 
 // A range that moves or is lost leaves holes too, even if it has been recovered since.
@@ -227,7 +201,7 @@ Task<Result<>> check_data_was_stable(BackupContext& context,
   // Each core omits the columns that are dropped in its own metadata.
   for (const Result<>& result : co_await run_on_all_cores([&] {
          return check_schema_was_stable(context.get_services().cluster.get_metadata()->get_schema(),
-                                        selected_schema);
+                                        selected_schema, "the snapshot");
        })) {
     CO_RETURN_IF_ERROR(result);
   }

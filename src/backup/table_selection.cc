@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cql/system/describe.h"
+
 namespace widecore::backup {
 namespace {
 
@@ -94,6 +96,29 @@ Result<> check_table_is_unchanged(const Schema& schema, const TableSchema& table
                     "table {} was dropped or truncated, lost a column, or had its keys moved by an "
                     "upgrade, during {}",
                     format_table_name(table), activity);
+}
+
+Result<> check_schema_was_stable(const Schema& current_schema, const Schema& selected_schema,
+                                 std::string_view operation) {
+  for (const auto& table : list_tables(selected_schema)) {
+    RETURN_IF_ERROR(check_table_is_unchanged(current_schema, *table, operation));
+    const auto current = current_schema.find_table(table->keyspace, table->name);
+    for (const ColumnSchema& column : table->columns) {
+      if (std::ranges::find(current->columns, column.id, &ColumnSchema::id)->type != column.type) {
+        return make_error(ErrorCode::conflict, "the type of column {}.{} changed during {}",
+                          format_table_name(*table), column.name, operation);
+      }
+    }
+  }
+  return {};
+}
+
+Result<std::string> format_schema_script(const Schema& schema) {
+  ASSIGN_OR_RETURN(const cql::DescribeResult description,
+                   cql::execute_describe({cql::DescribeStatement::Subject::schema}, {schema, {}}));
+  std::string script;
+  for (const std::vector<std::string>& row : description.rows) script += row.back() + "\n\n";
+  return script;
 }
 
 std::string format_table_name(const TableSchema& table) {

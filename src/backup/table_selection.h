@@ -32,4 +32,12 @@ Result<> check_table_is_unchanged(const Schema& schema, const TableSchema& table
 // Returns KEYSPACE.TABLE.
 std::string format_table_name(const TableSchema& table);
 
+// A dropped table or column leaves holes in the saved data, and a value with a new field does not
+// fit the saved schema. Errors: conflict.
+Result<> check_schema_was_stable(const Schema& current_schema, const Schema& selected_schema,
+                                 std::string_view operation);
+
+// Returns the statements that create the objects of `schema`.
+Result<std::string> format_schema_script(const Schema& schema);
+
 }  // namespace widecore::backup

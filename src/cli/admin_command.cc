@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "server/admin/admin_client.h"
+#include "server/admin/cluster_backup_commands.h"
 #include "server/configuration.h"
 
 namespace widecore::cli {
@@ -56,11 +57,9 @@ void add_parameter(CLI::App& subcommand, const AdminParameter& parameter,
       ->required(parameter.kind == AdminParameter::Kind::required);
 }
 
-}  // namespace
-
-void add_admin_command(CLI::App& app, int& exit_code) {
+// Adds the backup commands to `admin`, or else all others.
+void add_command_group(CLI::App* admin, bool is_backup_group, int& exit_code) {
   auto invocation = std::make_shared<AdminInvocation>();
-  CLI::App* admin = app.add_subcommand("admin", "Inspect or operate a running node");
   admin->require_subcommand(0, 1);
   admin->add_option("--host", invocation->host, "The node, as HOST or HOST:HTTP_PORT")
       ->capture_default_str();
@@ -72,7 +71,10 @@ void add_admin_command(CLI::App& app, int& exit_code) {
                   "Send the password without TLS, to a server whose identity is unverified");
   admin->add_flag("--json", invocation->prints_json, "Print the result as one line of JSON");
   for (const AdminCommand& command : server::get_admin_commands()) {
-    CLI::App* subcommand = admin->add_subcommand(command.name, command.description)->fallthrough();
+    if (command.name.starts_with(server::kBackupCommandPrefix) != is_backup_group) continue;
+    const std::string name =
+        command.name.substr(is_backup_group ? server::kBackupCommandPrefix.size() : 0);
+    CLI::App* subcommand = admin->add_subcommand(name, command.description)->fallthrough();
     for (const AdminParameter& parameter : command.parameters) {
       add_parameter(*subcommand, parameter, invocation->arguments);
     }
@@ -81,6 +83,15 @@ void add_admin_command(CLI::App& app, int& exit_code) {
       exit_code = result ? EXIT_SUCCESS : report_error(result.error());
     });
   }
+}
+
+}  // namespace
+
+void add_admin_command(CLI::App& app, int& exit_code) {
+  add_command_group(app.add_subcommand("admin", "Inspect or operate a running node"),
+                    /*is_backup_group=*/false, exit_code);
+  add_command_group(app.add_subcommand("backup", "Back up or restore the whole cluster"),
+                    /*is_backup_group=*/true, exit_code);
 }
 
 }  // namespace widecore::cli

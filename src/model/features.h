@@ -33,6 +33,7 @@ enum class Feature : uint8_t {
   aliases = 5,
   counters = 5,
   service_levels = 5,
+  cluster_backups = 5,
 };
 
 inline constexpr uint16_t kLatestFeatureLevel = 5;

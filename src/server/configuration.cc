@@ -173,6 +173,8 @@ std::vector<Setting> build_settings() {
                      "What a core streams while its lookups read from disk. 0 is unlimited."),
       define_setting("dropped_table_retention_s", &C::dropped_table_retention_s,
                      "How long DROP and TRUNCATE keep a snapshot. 0 keeps none."),
+      define_setting("s3_config_file", &C::s3_config_file,
+                     "Holds the credentials, region and endpoint for backups to S3."),
       define_setting("slow_request_threshold_ms", &C::slow_request_threshold_ms,
                      "A read or write that takes this long is logged. 0 disables this."),
       define_setting("log_level", &C::log_level, "debug, info, warning or error."),
@@ -267,7 +269,7 @@ Result<Configuration> load_configuration_file(const std::string& path) {
   for (const auto member :
        {&C::data_directory, &C::runtime_directory, &C::cluster_id_file, &C::superuser_password_file,
         &C::cluster_secret_file, &C::alternate_cluster_secret_file, &C::tls_certificate_file,
-        &C::tls_key_file, &C::tls_ca_file}) {
+        &C::tls_key_file, &C::tls_ca_file, &C::s3_config_file}) {
     std::string& value = configuration.*member;
     if (!value.empty()) value = std::filesystem::path(path).parent_path() / value;
   }

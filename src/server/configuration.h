@@ -88,6 +88,7 @@ struct Configuration {
   ByteSize repair_bytes_per_second{0};
   ByteSize streaming_bytes_per_second{0};
   std::chrono::seconds dropped_table_retention_s = std::chrono::hours(24);
+  std::string s3_config_file;
   std::chrono::milliseconds slow_request_threshold_ms{10};
   LogLevel log_level = LogLevel::info;
 

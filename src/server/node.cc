@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "backup/backup_context.h"
+#include "backup/cluster/segment_job.h"
 #include "backup/dropped_tables.h"
 #include "backup/erasure_notice.h"
 #include "backup/restore_ledger.h"
@@ -315,6 +316,7 @@ Task<Result<>> Node::start() {
   backup::register_erasure_handler(*backup_context_);
   CO_RETURN_IF_ERROR(co_await join_ring());
   restore_ledger_ = std::make_unique<backup::RestoreLedger>(*backup_context_);
+  backup::register_segment_handlers(*backup_context_);
   legacy_key_mover_ = std::make_unique<LegacyKeyMover>(get_services());
   create_repair_scheduler();
   register_health_handler(*this);
@@ -466,7 +468,7 @@ void Node::create_backup_context() {
   }
   const CoreServices& services = get_services();
   backup_context_ = std::make_unique<backup::BackupContext>(
-      configuration_.data_directory, configuration_.purge_margin_s,
+      configuration_.data_directory, configuration_.s3_config_file, configuration_.purge_margin_s,
       configuration_.dropped_table_retention_s, std::move(backup_services), *services.clock,
       *services.purge, *services.recovery);
 }

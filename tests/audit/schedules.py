@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from audit.addresses import ADDRESS_FAULTS
 from audit.aliases import refresh_alias
 from audit.backlogs import BACKLOG_FAULTS
+from audit.cluster_backups import restore_cluster_backup
 from audit.context import FAILURE_DETECTION_S, Context, retry_admin_command, sleep_between
 from audit.full_disks import FULL_DISK_FAULTS
 from audit.missed_changes import MISSED_CHANGE_FAULTS, miss_changes_while_paused
@@ -341,6 +342,7 @@ SCHEDULES: dict[str, list[Fault]] = {
     # Twice, because the result depends on which node leads the metadata log.
     "schemas": MISSED_CHANGE_FAULTS * 2,
     "aliases": [refresh_alias],
+    "cluster-backups": [restore_cluster_backup],
     "full-disks": FULL_DISK_FAULTS,
     "datacenters": [partition_datacenters],
     "addresses": ADDRESS_FAULTS,

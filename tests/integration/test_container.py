@@ -16,9 +16,11 @@ from harness.cluster import (
     LocalCluster,
     create_keyspace,
     reserve_slot,
+    run_widecore,
     select_rows,
     wait_until,
 )
+from harness.s3_server import BUCKET, run_s3_server
 
 PROFILE = json.loads((REPOSITORY_ROOT / "packaging/container/seccomp.json").read_text())
 SCMP_ACT_ALLOW = 0x7FFF0000
@@ -110,6 +112,17 @@ def test_node_runs_under_the_seccomp_profile(cluster: LocalCluster) -> None:
         assert server.wait() == 0
     with run_server(cluster, *flags, prepare_process=load_profile):
         assert select_rows(cluster.open_session(), "SELECT p FROM ks.t") == [(1,)]
+
+
+def test_backup_to_s3_under_the_seccomp_profile(cluster: LocalCluster, tmp_path: Path) -> None:
+    with run_s3_server(tmp_path) as server:
+        flags = ["--cores=1", "--memory-per-core=128M"]
+        flags.append(f"--s3-config-file={server.write_config_file(tmp_path / 's3')}")
+        with run_server(cluster, *flags, prepare_process=load_profile):
+            for location in (f"s3://{BUCKET}", f"file://{tmp_path}/backups"):
+                for command in ("create", "verify"):
+                    host = f"--host={cluster.nodes[0].address}"
+                    run_widecore("backup", host, command, f"--location={location}")
 
 
 def test_defaults_follow_the_cgroup(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -142,6 +142,7 @@ class Backend {
 
   virtual void send_to_core(CoreId destination, ReadyTask task) = 0;
   virtual Task<> run_auxiliary_job(absl::FunctionRef<void()> job) = 0;
+  virtual Task<> run_transfer_job(absl::FunctionRef<void()> job) = 0;
   virtual void exit_process(int exit_status) = 0;
 
   virtual FileDriver& get_file_driver() = 0;

@@ -98,6 +98,11 @@ Task<> SimulatedBackend::run_auxiliary_job(absl::FunctionRef<void()> job) {
   current_core = caller;
 }
 
+Task<> SimulatedBackend::run_transfer_job(absl::FunctionRef<void()> job) {
+  co_await sleep_for(events_.draw_duration(1ms, 50ms));
+  co_await run_auxiliary_job(job);
+}
+
 void SimulatedBackend::exit_process(int exit_status) {
   if (core_.is_stopped()) return;
   machine_.kill_process();

@@ -24,6 +24,7 @@ class SimulatedBackend final : public Backend {
   void handle_external_wakeup() override;
   void send_to_core(CoreId destination, ReadyTask task) override;
   Task<> run_auxiliary_job(absl::FunctionRef<void()> job) override;
+  Task<> run_transfer_job(absl::FunctionRef<void()> job) override;
   void exit_process(int exit_status) override;
   FileDriver& get_file_driver() override;
   NetworkDriver& get_network_driver() override;

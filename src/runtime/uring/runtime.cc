@@ -153,7 +153,10 @@ Task<> run_main_task(const std::function<Task<int>()>& main_task) {
 void stop_worker_threads(RuntimeContext& context) {
   context.auxiliary_thread.stop_thread();
   context.resolver_thread.stop_thread();
-  for (CoreLinks& links : context.cores) links.file_thread.stop_thread();
+  for (CoreLinks& links : context.cores) {
+    links.file_thread.stop_thread();
+    links.transfer_thread.stop_thread();
+  }
 }
 
 Result<> run_cores(RuntimeContext& context, const std::function<Task<int>()>& main_task,
@@ -199,6 +202,8 @@ Result<int> run_runtime(const RuntimeOptions& options, std::function<Task<int>()
   for (CoreId core = 0; core < options.core_count; ++core) {
     context->cores[core].file_thread.start_thread(fmt::format("files-{}", core),
                                                   context->options.auxiliary_cpus);
+    context->cores[core].transfer_thread.start_thread(fmt::format("transfers-{}", core),
+                                                      context->options.auxiliary_cpus);
   }
   set_heap_budget(options.memory_bytes_per_core * options.core_count, options.core_count);
   Result<> result = run_cores(*context, main_task, signals);

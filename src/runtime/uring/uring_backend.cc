@@ -179,8 +179,8 @@ bool UringBackend::publish_messages() {
   std::erase_if(unpublished_channels_,
                 [](Channel* channel) { return channel->publish_messages(); });
   bool is_published = unpublished_channels_.empty();
-  for (WorkerClient* client :
-       {&links_.auxiliary_client, &links_.resolver_client, &links_.file_client}) {
+  for (WorkerClient* client : {&links_.auxiliary_client, &links_.resolver_client,
+                               &links_.file_client, &links_.transfer_client}) {
     Channel& channel = client->get_request_channel();
     if (channel.get_overflow_count() > 0) [[unlikely]]
       is_published &= channel.publish_messages();
@@ -243,6 +243,10 @@ void UringBackend::send_to_core(CoreId destination, ReadyTask task) {
 
 Task<> UringBackend::run_auxiliary_job(absl::FunctionRef<void()> job) {
   return links_.auxiliary_client.run_job(job);
+}
+
+Task<> UringBackend::run_transfer_job(absl::FunctionRef<void()> job) {
+  return links_.transfer_client.run_job(job);
 }
 
 void UringBackend::exit_process(int exit_status) {

@@ -20,13 +20,16 @@ struct CoreLinks {
   CoreLinks(WorkerThread& auxiliary_thread, WorkerThread& resolver_thread)
       : auxiliary_client(auxiliary_thread, mailbox),
         resolver_client(resolver_thread, mailbox),
-        file_client(file_thread, mailbox) {}
+        file_client(file_thread, mailbox),
+        transfer_client(transfer_thread, mailbox) {}
 
   Mailbox mailbox;
   WorkerThread file_thread;
+  WorkerThread transfer_thread;
   WorkerClient auxiliary_client;
   WorkerClient resolver_client;
   WorkerClient file_client;
+  WorkerClient transfer_client;
   std::vector<Channel*> channels_to_cores;
 };
 
@@ -70,6 +73,7 @@ class UringBackend final : public Backend {
   void handle_external_wakeup() override;
   void send_to_core(CoreId destination, ReadyTask task) override;
   Task<> run_auxiliary_job(absl::FunctionRef<void()> job) override;
+  Task<> run_transfer_job(absl::FunctionRef<void()> job) override;
   void exit_process(int exit_status) override;
   FileDriver& get_file_driver() override { return file_driver_; }
   NetworkDriver& get_network_driver() override { return network_driver_; }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "server/admin/cluster_backup_commands.h"
 #include "server/admin/confirm_disks_command.h"
 #include "server/alias_switch.h"
 
@@ -38,6 +39,10 @@ std::span<const AdminCommand> get_admin_commands() {
       make_hold_purging_command(),
       make_list_snapshots_command(),
       make_delete_snapshot_command(),
+      make_backup_create_command(),
+      make_backup_list_command(),
+      make_backup_verify_command(),
+      make_backup_restore_command(),
       make_reload_certificates_command(),
   };
   return commands;

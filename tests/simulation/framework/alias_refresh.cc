@@ -323,6 +323,12 @@ void AliasRefresh::report_violation(size_t node, std::string_view description) {
 }
 
 Result<> AliasRefresh::check_all_rows() {
+  // A seed must not pass because no step succeeds.
+  for (; !steps_.empty(); steps_.pop_front()) {
+    if (attempt_step(steps_.front(), cluster_.list_active_nodes().front())) continue;
+    return make_error(ErrorCode::internal, "the step '{}' of a refresh failed",
+                      steps_.front().statement);
+  }
   if (confirmed_switch_count_ == 0) return {};
   for (const size_t node : cluster_.list_active_nodes()) {
     if (!simulation_.run_task(cluster_.get_client_machine(),

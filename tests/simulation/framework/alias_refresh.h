@@ -18,7 +18,8 @@ class AliasRefresh {
   // Attempts the next few steps. One that fails is repeated by the next call.
   // Errors: internal: a read was wrong. Those of FaultInjector::end_all_faults().
   Result<> run_steps();
-  // Call after all faults have ended. Errors: internal: a read failed or was wrong.
+  // Finishes the refresh. Call after all faults have ended.
+  // Errors: internal: a step or a read failed, or a read was wrong.
   Result<> check_all_rows();
   // The first wrong read.
   const Result<>& get_verdict() const { return verdict_; }

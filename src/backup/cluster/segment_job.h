@@ -1,0 +1,54 @@
+#pragma once
+
+#include "backup/backup_context.h"
+#include "backup/cluster/backup_format.h"
+#include "model/cell.h"
+#include "rpc/rpc_service.h"
+
+// The work that the node which runs a backup command gives to the cores of all nodes.
+namespace widecore::backup {
+
+struct SegmentJob {
+  enum class Kind : uint8_t { save, verify, restore };
+
+  static constexpr rpc::Verb kVerb{236, rpc::Lane::bulk, SchedulingClass::scan};
+  using Response = BackupTotals;
+
+  Kind kind = Kind::verify;
+  CoreId core = 0;
+  MetadataEpoch min_epoch;  // The receiver waits for it.
+  std::string location;
+  std::string backup_name;
+  uint64_t backup_id = 0;
+  SegmentId segment;
+  std::shared_ptr<const TableSchema> source;  // The table as the backup has it.
+  // For `save`.
+  ConsistencyLevel consistency = ConsistencyLevel::quorum;
+  uint64_t object_bytes = 0;
+  // For `restore`. See PartitionConverter.
+  std::shared_ptr<const TableSchema> target;
+  bool is_same_table = false;
+  WallSeconds min_expiry = 0;
+  WIDECORE_FIELDS(kind, core, min_epoch, location, backup_name, backup_id, segment, source,
+                  consistency, object_bytes, target, is_same_table, min_expiry)
+};
+
+// Returns the size of each table in this node's SSTables, or 1 if it has only unflushed data.
+struct TableSizesRequest {
+  static constexpr rpc::Verb kVerb{237, rpc::Lane::bulk, SchedulingClass::scan};
+  using Response = std::map<TableId, uint64_t>;
+
+  WIDECORE_FIELDS()
+};
+
+// Call once, on core 0.
+void register_segment_handlers(BackupContext& context);
+
+// These run on core 0, and execute the request on `node`, which may be the local one. A segment
+// that is already saved is left as it is. Errors: conflict, corruption, invalid_argument,
+// invalid_configuration, io_error,
+//         unsupported_version: another attempt would fail too. Any other: another node may succeed.
+Task<Result<BackupTotals>> run_segment_job(BackupContext& context, NodeId node, SegmentJob job);
+Task<Result<TableSizesRequest::Response>> fetch_table_sizes(BackupContext& context, NodeId node);
+
+}  // namespace widecore::backup

@@ -1,0 +1,147 @@
+#include "backup/cluster/segment_scanner.h"
+
+#include "backup/replica_retries.h"
+#include "backup/table_selection.h"
+#include "cluster/cluster_service.h"
+#include "model/legacy_keys.h"
+#include "model/partition_writer.h"
+#include "replication/coordinator.h"
+#include "replication/messages/read_view.h"
+#include "runtime/unix_time.h"
+
+namespace widecore::backup {
+namespace {
+
+constexpr Duration kPageTimeout = 10s;
+// A view ends at the deadline of its first read, so this bounds the size of a partition.
+constexpr Duration kViewTimeout = 30min;
+// Each step of a long read then takes about one time slice.
+constexpr uint32_t kViewStepBytes = 64_KiB;
+
+class SegmentScanner {
+ public:
+  SegmentScanner(const BackupServices& services, const TableSchema& table,
+                 ConsistencyLevel consistency, SegmentWriter& writer)
+      : services_(services), table_(table), consistency_(consistency), writer_(writer) {}
+
+  Task<Result<>> scan_span(storage::TokenSpan span) {
+    std::string after_key;
+    for (Token first_token = span.first;;) {
+      ScanResult page;
+      CO_RETURN_IF_ERROR(co_await repeat_request(
+          kPageTimeout,
+          [&](const ReplicaMap& map, replication::RequestOptions options) -> Task<Result<>> {
+            const ScanCommand command{.table_id = table_.table_id,
+                                      .first_token = first_token,
+                                      .after_key = after_key,
+                                      .last_token = span.last,
+                                      .now = get_wall_seconds()};
+            CO_ASSIGN_OR_RETURN(page, co_await services_.coordinator.scan(map, command, options));
+            co_return Result<>();
+          }));
+      for (ScannedPartition& partition : page.partitions) {
+        CO_RETURN_IF_ERROR(co_await save_partition(partition));
+        co_await yield_if_needed();
+      }
+      if (!page.has_more) co_return Result<>();
+      first_token = page.partitions.back().token;
+      after_key = std::move(page.partitions.back().key);
+    }
+  }
+
+ private:
+  // Calls `send_request(replica_map, options)`, each time with the current metadata.
+  template <typename SendRequest>
+  Task<Result<>> repeat_request(Duration timeout, SendRequest send_request) {
+    for (const MonotonicTime start_time = get_monotonic_time();;) {
+      // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is held across an await.
+      const auto metadata = services_.cluster.get_metadata();
+      CO_RETURN_IF_ERROR(check_table_is_unchanged(metadata->get_schema(), table_, "the backup"));
+      Result<> status = co_await send_request(*metadata->find_replica_map(table_.keyspace),
+                                              {.consistency = consistency_,
+                                               .deadline = get_monotonic_time() + timeout,
+                                               .has_blocking_read_repair = false,
+                                               .schema_epoch = metadata->get_epoch()});
+      if (status || status.error().code == ErrorCode::io_error ||
+          !should_retry_request(status.error(), start_time)) {
+        co_return status;
+      }
+      co_await sleep_for(kReplicaRetryDelay);
+    }
+  }
+
+  // An empty key only marks the end of a page. Requests ignore a partition with a legacy key.
+  Task<Result<>> save_partition(ScannedPartition& partition) {
+    if (partition.key.empty() || normalize_legacy_key(table_, partition.key)) co_return Result<>();
+    const PartitionKey key{table_.table_id, partition.token, partition.key};
+    ReadResult& result = partition.result;
+    // Usually only the end of the page has cut it short.
+    if (result.has_more) {
+      CO_RETURN_IF_ERROR(co_await repeat_request(
+          kPageTimeout,
+          [&](const ReplicaMap& map, replication::RequestOptions options) -> Task<Result<>> {
+            const ReadCommand command{.key = key, .now = get_wall_seconds(), .bypass_cache = true};
+            CO_ASSIGN_OR_RETURN(result, co_await services_.coordinator.read(map, command, options));
+            co_return Result<>();
+          }));
+    }
+    if (!result.has_more) {
+      if (parse_partition(result.partition).is_empty()) co_return Result<>();
+      co_return co_await writer_.append_part({key.bytes, result.partition});
+    }
+    replication::ReadView view;
+    co_return co_await repeat_request(
+        kViewTimeout,
+        [&](const ReplicaMap& map, replication::RequestOptions options) -> Task<Result<>> {
+          options.view = &view;
+          Result<> status = co_await save_through_view(map, key, options);
+          services_.coordinator.close_view(key.token, view);
+          co_return status;
+        });
+  }
+
+  Task<Result<>> save_through_view(const ReplicaMap& map, PartitionKey key,
+                                   replication::RequestOptions options) {
+    ReadCommand command{.key = key, .now = get_wall_seconds(), .bypass_cache = true};
+    ByteBuffer unread_ranges;
+    for (bool is_first = true;; is_first = false) {
+      CO_ASSIGN_OR_RETURN(ReadResult result,
+                          co_await services_.coordinator.read(map, command, options));
+      if (options.view->is_lost) {
+        co_return make_error(ErrorCode::timeout, "the view of the partition at token {} was lost",
+                             key.token);
+      }
+      const PartitionView view = parse_partition(result.partition);
+      // Each result repeats the header, which counts against its limit.
+      command.byte_limit =
+          kViewStepBytes + std::min<size_t>(view.header.static_cells.size(), kDefaultByteLimit);
+      ByteBuffer entries;
+      if (!is_first) {
+        append_header(entries);
+        entries.append(view.entries);
+      }
+      CO_RETURN_IF_ERROR(co_await writer_.append_part(
+          {key.bytes, is_first ? result.partition : entries, is_first, !result.has_more}));
+      if (!result.has_more) co_return Result<>();
+      unread_ranges.clear();
+      append_range(unread_ranges, {.start = result.resume_position});
+      command.slice.ranges = unread_ranges;
+    }
+  }
+
+  const BackupServices& services_;
+  const TableSchema& table_;
+  const ConsistencyLevel consistency_;
+  SegmentWriter& writer_;
+};
+
+}  // namespace
+
+Task<Result<>> scan_segment(const BackupServices& services, const TableSchema& table,
+                            storage::TokenSpan span, ConsistencyLevel consistency,
+                            SegmentWriter& writer) {
+  SegmentScanner scanner(services, table, consistency, writer);
+  co_return co_await scanner.scan_span(span);
+}
+
+}  // namespace widecore::backup

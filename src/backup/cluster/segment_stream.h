@@ -1,0 +1,80 @@
+#pragma once
+
+#include <optional>
+
+#include "backup/cluster/backup_format.h"
+#include "backup/cluster/backup_location.h"
+#include "runtime/synchronization.h"
+
+// The data objects of one segment, as a sequence of the parts of its partitions. Each class
+// transfers one object while the core works on another.
+namespace widecore::backup {
+
+// The parts of a partition ascend by position, and only the first one has its header. A first part
+// before the last part of the previous partition discards that partition.
+struct PartitionPart {
+  Bytes key;
+  Bytes data;  // An encoded partition.
+  bool is_first = true;
+  bool is_last = true;
+};
+
+// Await wait_for_transfer() before destruction.
+class SegmentWriter {
+ public:
+  // `index` has no objects yet.
+  SegmentWriter(BackupLocation& location, std::string backup_name, SegmentIndex index,
+                size_t object_bytes);
+
+  // Errors of both: those of BackupLocation.
+  Task<Result<>> append_part(PartitionPart part);
+  // Stores the last object, and then the index.
+  Task<Result<BackupTotals>> finish_segment();
+  Task<> wait_for_transfer();
+
+ private:
+  void compress_block();
+  Task<Result<>> finish_object();
+  Task<> upload_object(std::string name, ByteBuffer content);
+
+  BackupLocation& location_;
+  const std::string backup_name_;
+  const size_t object_bytes_;
+  SegmentIndex index_;
+  ByteBuffer block_;
+  ByteBuffer object_;
+  uint32_t object_checksum_ = 0;
+  size_t uncompressed_size_ = 0;  // Of `object_`.
+  WaitGroup transfer_;
+  Result<> transfer_status_;
+};
+
+// Await wait_for_transfer() before destruction.
+class SegmentReader {
+ public:
+  SegmentReader(BackupLocation& location, std::string backup_name, SegmentIndex index)
+      : location_(location), backup_name_(std::move(backup_name)), index_(std::move(index)) {}
+
+  // Returns a valid part, which lives until the next call, or nothing after the last one.
+  // Errors: corruption: an object is missing or damaged. io_error.
+  Task<Result<std::optional<PartitionPart>>> read_next_part();
+  Task<> wait_for_transfer();
+
+ private:
+  Task<> download_object(size_t object_index);
+  Task<Result<>> load_next_object();
+  std::unexpected<Error> make_damage_error(std::string_view description) const;
+
+  BackupLocation& location_;
+  const std::string backup_name_;
+  const SegmentIndex index_;
+  size_t loaded_object_count_ = 0;
+  ByteBuffer parts_;
+  ByteReader reader_{Bytes()};
+  std::optional<std::string> unfinished_key_;
+  uint64_t partition_count_ = 0;
+  WaitGroup transfer_;
+  Result<ByteBuffer> downloaded_object_;
+};
+
+}  // namespace widecore::backup
