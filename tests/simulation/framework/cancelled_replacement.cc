@@ -66,7 +66,7 @@ class ReplacementSchedule {
   Result<bool> start_replacement() {
     replacement_node_ = cluster_.add_node(dead_node_);
     const Duration deadline = simulation_.get_elapsed_time() + kStepTimeout;
-    while (!topology_.find_transition_stage()) {
+    while (!topology_.find_transition_stage(replacement_node_)) {
       if (simulation_.get_elapsed_time() > deadline) {
         cluster_.retire_node(replacement_node_);
         return false;
@@ -75,8 +75,9 @@ class ReplacementSchedule {
       RETURN_IF_ERROR(faults_.restart_exited_nodes());
     }
     // Without the pause, the cancellation can come in any stage, or too late.
-    const bool is_paused = topology_.find_transition_stage() == cluster::TransitionStage::copy &&
-                           random_.draw_bool(0.7);
+    const bool is_paused =
+        topology_.find_transition_stage(replacement_node_) == cluster::TransitionStage::copy &&
+        random_.draw_bool(0.7);
     if (is_paused) cluster_.get_machine(replacement_node_).pause_process();
     simulation_.run_for(draw_duration(random_, 10ms, 1s));
     if (!is_paused || !has_quorum_without_holder()) return false;

@@ -69,8 +69,9 @@ size_t TopologyOperator::draw_removable_node() {
   return nodes[random_.draw_between(kPermanentNodeCount, nodes.size() - 1)];
 }
 
-std::optional<cluster::TransitionStage> TopologyOperator::find_transition_stage() {
-  if (!refresh_view() || !view_->get_topology().transition) return std::nullopt;
+std::optional<cluster::TransitionStage> TopologyOperator::find_transition_stage(size_t index) {
+  if (!refresh_view() || !find_member(index) || !view_->get_topology().transition)
+    return std::nullopt;
   return view_->get_topology().transition->stage;
 }
 

@@ -24,8 +24,9 @@ class TopologyOperator {
   // Returns whether the caller may add a node now.
   bool reserve_added_node();
   size_t draw_removable_node();
-  // Nothing if no transition runs.
-  std::optional<cluster::TransitionStage> find_transition_stage();
+  // Nothing until node `index` is admitted, or if no transition runs. The cluster also starts
+  // transitions by itself, to regroup its tokens.
+  std::optional<cluster::TransitionStage> find_transition_stage(size_t index);
   // Submits a cancellation. Returns false once no transition moves data.
   bool cancel_transition();
   // Stops the nodes that have left, and repeats the commands that a fault has interrupted.
