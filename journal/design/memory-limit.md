@@ -55,12 +55,11 @@ Peaks in MiB on one core of 512 MiB with a full cache; the limit is 570. Single 
 - A gate that held a mutex during one storage read was replaced before it was measured. All other reads would have waited for that one,
   also after memory had become free.
 
-## The arena and the program
+## A smaller arena, reverted
 
-The arena had the size of the budget and is resident from the start, so a node of 512 MiB peaked at 104% of it. From that size, the arena now has one segment of 32 MiB less,
-which the heap's target of 90% does not need. What a burst needs beyond it comes from the system, and is resident only as far as it is used. A development build on one core of 512 MiB,
-with a full cache and overloaded by `bid-lookup` for 80 s, peaked at 509 MiB (one run). In a smaller budget the same room would cost a tenth of the cache or more.
+The arena has the size of the budget and is resident from the start, so a node of 512 MiB peaks at 104% of it. `83700675` made it one segment of 32 MiB smaller,
+which the heap's target of 90% does not need. A development build with a full cache, overloaded by `bid-lookup` for 80 s, then peaked at 509 MiB (one run).
 
-That does not lower the peak of an overload, in which the allocator's unused memory dominates. After the large reads and the 2,000 connections of `test_memory_limit.py`, nine runs with
-the whole arena peaked at 533 to 564 MiB, and ten with the smaller one at 534 to 562. **An eleventh reached 601 MiB** and failed the limit of 570, on a busy machine. Whether the smaller arena
-makes that more likely is not known.
+In the overloads of `test_memory_limit.py`, the allocator's unused memory dominates the peak. With the whole arena, 13 runs peaked at 533 to 564 MiB. With the smaller one,
+14 runs peaked at 534 to 562 MiB, but **two more reached 588 and 601 MiB**, and failed the limit of 570. Two of 16 against none of 13 proves little, but a heap that leaves the arena is a plausible cause,
+so the change was reverted. The usual peak is again 104% of the budget.
