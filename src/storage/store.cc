@@ -34,6 +34,9 @@ constexpr int64_t kMinCacheShareDivisor = 8;
 // In one interval the cache borrows at most this fraction more of the resident runs' share. Memory
 // that is spare only between two flushes would make it load partitions just to evict them.
 constexpr size_t kBorrowingStepDivisor = 64;
+// It borrows at most this fraction in total. A heap that is always at its target has no contiguous
+// memory for a burst of large buffers, which then exceeds the budget.
+constexpr size_t kMaxBorrowingDivisor = 2;
 constexpr Duration kHotKeySaveInterval = 2min;
 constexpr Duration kMaintenanceInterval = 1s;
 
@@ -294,8 +297,8 @@ Task<> Store::Components::run_write_loop() {
 Task<> Store::Components::resize_cache() {
   const size_t old_borrowed_bytes = tree->get_lent_resident_bytes();
   const size_t borrowed_bytes =
-      std::min(tree->get_spare_resident_bytes(),
-               old_borrowed_bytes + budget.resident_run_bytes / kBorrowingStepDivisor);
+      std::min({tree->get_spare_resident_bytes(), budget.resident_run_bytes / kMaxBorrowingDivisor,
+                old_borrowed_bytes + budget.resident_run_bytes / kBorrowingStepDivisor});
   tree->set_lent_resident_bytes(std::max(borrowed_bytes, old_borrowed_bytes));
   const int64_t memtable_excess = static_cast<int64_t>(memtables.get_memory_bytes()) -
                                   static_cast<int64_t>(budget.usual_memtable_bytes);
