@@ -1,1 +1,1 @@
-add_widecore_test(base widecore_base)
+add_widecore_test(base widecore_base absl::hash)
