@@ -59,6 +59,17 @@ so these two runs of 3 s show only rough ratios. Each entry is requests per seco
 The target of 50,000 increments per second on one key was met in one run of two; plain writes were as slow in the other. Of the million keys about 14% existed, and all fitted in memory.
 A quiet machine and data larger than memory remain to be measured. One statement that increments 100, 1,000 or 10,000 rows of a partition took 6 to 8, 8 to 13 and 59 to 86 ms.
 
+## A promise that did not hold
+
+The manual first said that a statement or batch is atomic within a partition, like any other write. A check on real processes refuted that: one of 42,000 reads at `ONE`, on a replica that had just restarted,
+showed a part of a batch. A shard is cumulative, so a later increment of `a` carries the `a` part of an earlier statement on `a` and `b` to a replica that has missed that statement. No total was wrong.
+With increments at `ONE` and the loss of the leader's disk, the partial row stayed. That is fixed within a row. **Across rows the promise was withdrawn, not fixed**; Cassandra does not make it either.
+
+| Option | Verdict |
+|---|---|
+| **Each round sends the leader's other shards of its rows again** | Chosen. It covers one row, but no batch over several rows, and no shard below the timestamp floor |
+| The leader remembers the counters that undelivered rounds have changed together, and sends them again. If that set is full, it draws a new incarnation | It looks complete, and is not built. The leader keeps no state between rounds today |
+
 ## Costs
 
 - A cold counter costs a disk read for each increment.

@@ -158,8 +158,10 @@ Task<Result<>> CounterLeader::run_round(PartitionKey key, const Batch& batch) {
   RequestOptions options = batch.options;
   // The horizon must be from before the read.
   CO_RETURN_IF_ERROR(find_replica_map(key));
+  const TableSchema* const table = directory_.find_table(key.table_id);
   const CounterSet::TimestampBounds bounds =
-      get_timestamp_bounds(*directory_.find_table(key.table_id), key.token, options.creation_time);
+      get_timestamp_bounds(*table, key.token, options.creation_time);
+  co_await counters.add_sibling_counters(*table);
   CounterWriter writer;
   if (Result<> status = co_await read_all_versions(key, options, counters, writer); !status) {
     Error& error = status.error();

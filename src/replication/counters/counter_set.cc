@@ -151,9 +151,29 @@ Task<> CounterSet::add_deltas(Bytes partition) {
              [](Tombstone tombstone) { return tombstone; }, [](Liveness) { return Liveness(); }}));
 }
 
+Task<> CounterSet::add_sibling_counters(const TableSchema& table) {
+  constexpr ColumnId kMaxColumnId = std::numeric_limits<ColumnId>::max();
+  // `table` may be gone after a yield.
+  std::vector<ColumnId> static_ids;
+  std::vector<ColumnId> regular_ids;
+  for (const ColumnSchema& column : table.columns) {
+    if (column.is_primary_key()) continue;
+    (column.kind == ColumnKind::regular ? regular_ids : static_ids).push_back(column.id);
+  }
+  for (auto entry = counters_.begin(); entry != counters_.end();) {
+    const std::string& position = entry->first.first;
+    for (const ColumnId id : position.empty() ? static_ids : regular_ids) {
+      counters_.try_emplace({position, id}, State{.is_sibling = true});
+    }
+    entry = counters_.upper_bound({position, kMaxColumnId});
+    co_await yield_if_needed();
+  }
+}
+
 Task<CounterSet> CounterSet::copy_keys() const {
   CounterSet copy;
   for (const auto& [key, state] : counters_) {
+    if (state.is_sibling) continue;
     copy.counters_.emplace_hint(copy.counters_.end(), key, State());
     co_await yield_if_needed();
   }
@@ -209,6 +229,14 @@ Task<ByteBuffer> CounterSet::encode_totals(CounterWriter writer, TimestampBounds
   RowEncoder encoder;
   for (auto& [key, state] : counters_) {
     const std::span<const Cell> cells = reconcile_cells(state.cells, state.tombstone);
+    if (state.is_sibling) {
+      if (const auto timestamp = select_timestamp(cells, writer, bounds.min_continued_group)) {
+        const Group group = collect_group(cells, writer, *timestamp);
+        if (group.current_shard) encoder.add_cell(key, *timestamp, *group.current_shard);
+      }
+      co_await yield_if_needed();
+      continue;
+    }
     const bool has_column_tombstone = !cells.empty() && cells[0].path.empty();
     const Timestamp deletion_timestamp =
         has_column_tombstone ? cells[0].liveness.timestamp : state.tombstone.timestamp;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "model/partition_format.h"
+#include "model/schema.h"
 #include "runtime/task.h"
 
 namespace widecore::replication {
@@ -26,7 +27,10 @@ class CounterSet {
  public:
   // `partition` has deltas, and possibly deletions. It must outlive this object.
   Task<> add_deltas(Bytes partition);
-  // Returns a set of the same counters, without cells or deltas.
+  // Adds the other counters of the rows that have deltas. A total includes earlier increments, and
+  // must not bring a replica one statement's increment of a row without its others.
+  Task<> add_sibling_counters(const TableSchema& table);
+  // Returns a set of the counters that have deltas, without cells or deltas.
   Task<CounterSet> copy_keys() const;
 
   bool is_empty() const { return counters_.empty(); }
@@ -53,6 +57,7 @@ class CounterSet {
   // The position is empty for a static column.
   using Key = std::pair<std::string, ColumnId>;
   struct State {
+    bool is_sibling = false;  // It has no delta.
     uint64_t delta = 0;
     // The earliest of the deltas' timestamps.
     Timestamp timestamp = std::numeric_limits<Timestamp>::max();

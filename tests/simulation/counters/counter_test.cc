@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
@@ -209,6 +210,52 @@ TEST_F(CounterTest, NodeWithAFullDiskLetsAnotherReplicaLead) {
   EXPECT_EQ(cluster.read_metric(1, "widecore_counter_requests_total") +
                 cluster.read_metric(2, "widecore_counter_requests_total"),
             2);
+}
+
+// Only the disk of node 0 has the first statement, and its replay cannot read that.
+class MissedIncrementTest : public CounterTest {
+ protected:
+  // Returns the counters of the partition after `missed`, a later increment, and the loss of node
+  // 0.
+  std::vector<std::optional<int64_t>> read_after_missed_statement(std::string_view missed) {
+    EXPECT_OK(execute_query(
+        0, "CREATE TABLE ks.r (k int, c int, a counter, b counter, PRIMARY KEY (k, c))"));
+    simulation.run_for(5s);
+    SimulatedMachine& leader = cluster.get_machine(0);
+    cluster.isolate_node(0);
+    for (const size_t node : {1, 2})
+      simulation.reset_connections(leader, cluster.get_machine(node));
+    EXPECT_OK(execute_query(0, missed, one));
+    leader.get_disk().get_options().read_error_probability = 1;
+    simulation.run_for(20s);
+    cluster.end_isolations();
+    simulation.heal_network();
+    simulation.run_for(3s);
+    EXPECT_OK(execute_query(0, "UPDATE ks.r SET a += 1 WHERE k = 0 AND c = 0", one));
+    simulation.run_for(10ms);
+    leader.cut_power();
+    const client::ResultSet rows =
+        client::ResultSet::decode(execute_query(1, "SELECT a, b FROM ks.r WHERE k = 0").value())
+            .value();
+    std::vector<std::optional<int64_t>> totals;
+    for (size_t index = 0; index < rows.get_row_count(); ++index) {
+      for (const client::Value& value : rows.get_row(index))
+        totals.push_back(client::decode_integer<int64_t>(value));
+    }
+    return totals;
+  }
+};
+
+TEST_F(MissedIncrementTest, LaterIncrementBringsTheWholeRow) {
+  EXPECT_THAT(read_after_missed_statement("UPDATE ks.r SET a += 10, b += 10 WHERE k = 0 AND c = 0"),
+              testing::ElementsAre(11, 10));
+}
+
+TEST_F(MissedIncrementTest, LaterIncrementBringsNoOtherRowOfABatch) {
+  EXPECT_THAT(read_after_missed_statement(
+                  "BEGIN COUNTER BATCH UPDATE ks.r SET a += 10 WHERE k = 0 AND c = 0; "
+                  "UPDATE ks.r SET a += 10 WHERE k = 0 AND c = 1; APPLY BATCH"),
+              testing::ElementsAre(11, std::nullopt));
 }
 
 TEST_F(CounterTest, IncrementThatNoLeaderCanReadIsAReplicaFailure) {
