@@ -55,11 +55,25 @@ Peaks in MiB on one core of 512 MiB with a full cache; the limit is 570. Single 
 - A gate that held a mutex during one storage read was replaced before it was measured. All other reads would have waited for that one,
   also after memory had become free.
 
-## A smaller arena, reverted
+## The arena and the program
 
-The arena has the size of the budget and is resident from the start, so a node of 512 MiB peaks at 104% of it. `83700675` made it one segment of 32 MiB smaller,
+The arena had the size of the budget and is resident from the start, so a node of 512 MiB peaked at 104% of it. From that size, the arena now has one segment of 32 MiB less,
 which the heap's target of 90% does not need. A development build with a full cache, overloaded by `bid-lookup` for 80 s, then peaked at 509 MiB (one run).
+In a smaller budget the same room would cost a tenth of the cache or more.
 
-In the overloads of `test_memory_limit.py`, the allocator's unused memory dominates the peak. With the whole arena, 13 runs peaked at 533 to 564 MiB. With the smaller one,
-14 runs peaked at 534 to 562 MiB, but **two more reached 588 and 601 MiB**, and failed the limit of 570. Two of 16 against none of 13 proves little, but a heap that leaves the arena is a plausible cause,
-so the change was reverted. The usual peak is again 104% of the budget.
+## An overload that still exceeds the limit
+
+On a busy machine, `test_memory_limit.py` sometimes fails its limit of 570 MiB, mostly when 2,000 connections send at once. This is **not fixed**.
+The table has the peaks after that load, with eight to twelve copies of a shortened test running together.
+
+| Version | Peaks in MiB |
+|---|---|
+| `1d1e4b7d`, before the changes below | 579, 550, 541, 598 |
+| Smaller arena; the cache borrows at most a third of the resident share | 562, 559, 604, 604 |
+| Whole arena; a third | 549, 582, 568, 592 |
+| Whole arena; a half | 564, 564, 605, 561 |
+| The same, and the cache shrinks as soon as the heap is exhausted instead of once a second | 583, 575, 551, 593 |
+
+Three guesses were wrong or unproven. The smaller arena was blamed and reverted, and then restored. The cache's borrowing was limited to a half, which stays as headroom, without a measured gain.
+Shrinking the cache sooner changed nothing, and was dropped. The next guess is the input of the sockets: its limit follows the admission queue, which can be short while thousands of readers wait for the CPU.
+A limit on a core's unread input would test that.

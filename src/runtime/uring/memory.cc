@@ -70,6 +70,8 @@ ArenaBinding::~ArenaBinding() = default;
 #else
 
 Result<std::span<char>> map_memory_arena(size_t size) {
+  // A smaller arena without one segment would not hold the heap's usual size.
+  constexpr size_t kMinReducedArenaBytes = 512_MiB;
   const size_t physical_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   size = align_down(size, kSegmentBytes);
   void* const mapping = size > physical_bytes
@@ -82,6 +84,9 @@ Result<std::span<char>> map_memory_arena(size_t size) {
                       "cores or memory_per_core",
                       size / 1_MiB, physical_bytes / 1_MiB);
   }
+  // The whole arena is resident, and the program's code and stacks need about 20 MiB besides it.
+  // What the heap needs beyond the arena becomes resident only as it is used.
+  if (size >= kMinReducedArenaBytes) size -= kSegmentBytes;
   auto* const start =
       reinterpret_cast<char*>(align_up(reinterpret_cast<uintptr_t>(mapping), kSegmentBytes));
   madvise(start, size, MADV_HUGEPAGE);  // Without huge pages the arena is slower but works.

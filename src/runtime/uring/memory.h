@@ -15,9 +15,9 @@ namespace widecore {
 inline constexpr size_t kSegmentBytes = 32_MiB;
 using ArenaId = int;
 
-// Maps `size` bytes, aligned for huge pages, and returns them untouched. The result is empty in a
-// sanitizer build, which uses the system allocator.
-// Errors: invalid_configuration: the machine does not have `size` bytes.
+// Maps the arena for a budget of `size` bytes, aligned for huge pages, and returns it untouched.
+// From 512 MiB it has one segment less. The result is empty in a sanitizer build, which uses the
+// system allocator. Errors: invalid_configuration: the machine does not have `size` bytes.
 Result<std::span<char>> map_memory_arena(size_t size);
 // Faults in `memory`, on the NUMA node of the calling thread.
 void prefault_memory(std::span<char> memory);
