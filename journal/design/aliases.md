@@ -47,3 +47,14 @@ and a switch without a warm-up differed little.
 
 The fault kind `alias_refresh` repeats a failed step in a later round. So 1,500 seeds once passed with a miscompiled object file, with which no `CREATE ALIAS` committed.
 A seed now finishes its refresh after the faults, and fails if it cannot.
+
+## An open wrong answer
+
+A check on real processes found that a write below a deletion from before `ALSO WRITE` is hidden in the old table, and visible in the added one. No seed sends such a write.
+Every fix needs the time at which the table was added, which the schema does not record.
+
+| Option | Verdict |
+|---|---|
+| Refuse writes through the alias that are dated before that time | Writes in flight would fail at every refresh, and no backfill could use the alias |
+| Send them only to the old table | The batch job may already have read its input, so the switch would lose them |
+| Read the old table's covering deletions for such a write, and store them with it. Refuse it once that table is dropped | It looks right, and is not built |

@@ -23,6 +23,7 @@ from harness.cluster import (
     wait_until,
 )
 from harness.frames import RawConnection, make_execute_frame, prepare_statement
+from harness.known_issues import assert_promise, expect_failure
 from integration.test_datagrams import RawChannel
 
 COLUMNS = "(user bigint, feature text, value text, PRIMARY KEY (user, feature))"
@@ -251,3 +252,18 @@ def test_grants_on_an_alias_outlast_its_tables(
     admin.execute("DROP ALIAS features")
     admin.execute("CREATE ALIAS features FOR v2")
     assert_unauthorized(select, delete)
+
+
+@expect_failure("an added table lacks the deletions from before its addition")
+def test_switch_returns_no_row_under_an_earlier_deletion(session: Session) -> None:
+    create_alias(session)
+    timestamp = time.time_ns() // 1000
+    session.execute(f"DELETE FROM features USING TIMESTAMP {timestamp} WHERE user = 1")
+    session.execute("ALTER ALIAS features FOR v1 ALSO WRITE v2")
+    session.execute(
+        f"INSERT INTO features (user, feature) VALUES (1, 'f') USING TIMESTAMP {timestamp - 1000}"
+    )
+    assert select_rows(session, "SELECT user FROM features") == []
+    session.execute("ALTER ALIAS features FOR v2 ALSO WRITE v1")
+    rows = select_rows(session, "SELECT user FROM features")
+    assert_promise(rows == [], f"the switch has returned {rows}")
