@@ -58,3 +58,30 @@ CPU per operation in us, one figure for each round. Runs lasted 6 s.
 
 Longer batching was measured in consecutive runs at 38,000, cached. A factor of 1.6 or 2 left the CPU time at 22 to 23 us, and gave 9 to 17% late reads
 against 4 and 15%. A loop period of 200 us gave 32 and 50%. A saturated loop batches by itself, so the factor is unchanged.
+
+## The confirmed rates of `83ad5fc1`
+
+These are all measured runs of commit `83ad5fc1` on the fleet shape after its warm-up, in order. The `bid-lookup` runs share one data set, which grows
+throughout, and the cluster was restarted before each run of 300 s and each cached run of 60 s. Steal time was under 0.1%, and no request failed.
+
+| Workload | Rate | Seconds | Result | Read p50 / p99 / p99.9, ms | Late reads; worst second, % | Write p99, ms | CPU per operation, us | Disk reads per lookup |
+|---|---|---|---|---|---|---|---|---|
+| `bid-lookup`, just after the load | 24,000 | 15 | **Failed** by its writes | 0.52 / 1.80 / 6.2 | 0.77; 3 | 10.2 | 33.5 | 0.19 |
+| | 27,000 | 15 | Passed | 0.51 / 1.44 / 4.6 | 0.32; 3 | 6.4 | 28.9 | 0.18 |
+| `bid-lookup` | **20,000** | 300 | Passed | 0.37 / 1.05 / 3.3 | 0.19; 9 | 5.8 | 34.4 | 0.19 |
+| | **20,000** | 300 | Passed | 0.34 / 1.11 / 8.1 | 0.30; 8 | 6.3 | 33.6 | 0.23 |
+| | **20,000** | 300 | Passed | 0.34 / 1.05 / 3.2 | 0.18; 5 | 6.3 | 33.3 | 0.25 |
+| The same with `--stock-routing` | **14,000** | 60 | Passed | 0.37 / 1.34 / 4.0 | 0.25; 3 | 5.8 | 46.8 | 0.33 |
+| | **14,000** | 60 | Passed | 0.31 / 1.01 / 2.5 | 0.14; 2 | 5.1 | 43.4 | 0.33 |
+| | **14,000** | 60 | Passed | 0.34 / 1.21 / 3.5 | 0.23; 3 | 5.6 | 44.9 | 0.33 |
+| `bid-lookup-cached` | 36,000 | 6 | Passed | 0.51 / 1.44 / 2.3 | 0.18; 1 | 6.0 | 21.6 | 0.01 |
+| | 40,000 | 6 | Passed | 0.54 / 1.64 / 3.1 | 0.42; 1 | 5.9 | 19.4 | 0.00 |
+| The same on `fe9a332e`, with new data | **40,000** | 60 | Passed | 0.62 / 1.83 / 3.3 | 0.68; 4 | 6.4 | 20.2 | 0.00 |
+| | **40,000** | 60 | Passed | 0.59 / 1.60 / 2.6 | 0.33; 1 | 6.2 | 20.0 | 0.00 |
+| | **40,000** | 60 | Passed | 0.54 / 1.54 / 2.9 | 0.30; 3 | 6.0 | 19.4 | 0.00 |
+
+- **20,000 is the highest confirmed rate of `bid-lookup`, and not a measured maximum.** The cores were two thirds busy. A slightly earlier commit, `4cb73b00`, **failed** at
+  23,000 for 300 s on a busier host, with 1.8% late reads and 0.008% errors. With `--stock-routing` it failed at 18,000.
+- **Short runs do not establish a sustained rate.** The workload's appends enlarge the partitions, so the cache holds fewer of them. Over the three runs,
+  disk reads rose from 36,000 to 53,000/s, and the bytes written per byte of new rows from 10 to 15. That growth had not ended.
+- **Peak resident memory** was 104% of the budget.

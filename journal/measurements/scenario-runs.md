@@ -231,3 +231,38 @@ quarter of the data and 126,000 operations/s, each version with its own client:
 So those two changes are not the cause. The older version's control seconds were already 2 to 4% late, and the newer version missed by
 far less on another machine (5.4%). The untested guess is the shared disk: the survivors read a third of all keys from a cold cache and from
 standby spans. A planned stop could hand its reads over gradually.
+
+## Runs of `6cdced7` and `bd97e8c`
+
+One run each of commit `6cdced7`, a build of 0.2.0, on a quiet 32-core AMD EPYC virtual machine with one disk: 3 nodes x 2 cores of 256 MiB with 550,000 users.
+The rate was 126,000 operations/s, half of a rate that passed for 4 s. Faults and extra traffic lasted 8 s. No answer was wrong.
+
+| Scenario | Late reads before / during / after, % | Worst second, % | Result |
+|---|---|---|---|
+| `viral-key`, 60,000 reads/s over 8 connections: the key | - / 0.03 / - | 0.2 | Held, and nothing was shed |
+| The other keys of its core | 0.02 / 0.03 / 0.00 | 0.1 | Held |
+| Over 128 connections, beside 14,064 operations/s: the key | - / 0.45 / - | 1.0 | Held, and nothing was shed |
+| The other keys of its core | 0.27 / 0.40 / 0.41 | 1.4 | Held |
+| `viral-key-spread`, 60,000 reads/s over 128 connections per core, no other load | - / 0.00 / - | 0.0 | Held |
+| `frozen-node` | 0.01 / 0.25 / 0.02 | 0.9 | Held |
+| `killed-node` | 0.00 / 2.60 / 0.79 | 36 | **Missed**, in the second of the kill. No request failed |
+| `rolling-restart` | 0.03 / 5.37 / 0.05 | 55 | **Missed**, in three seconds of 19. 11,828 reads and 2,892 writes were refused as overloaded. A node started in 5.5 s |
+| `compaction`, 38 s | 0.13 / 0.20 / 0.64 | 1.4 | Held. 0.24% of the slices took over 150 us, which **misses** the limit of 0.1% |
+| `repair`, 45 s | 0.00 / 0.08 / 0.08 | 0.6 | Held. 0.18% of the slices took over 150 us, which **misses** it too |
+| `outage` of only 20 s, at 97,500 operations/s | 0.00 / 0.19 / 0.09 | 2.2 | Held. 750,000 missed writes were replayed in 3.2 s, none was refused, and the replicas were then identical |
+
+Beside builds and tests, [cuts of 30 to 60 s](../design/catch-up.md#short-outages-on-a-busy-machine) at a tenth of the data met all targets at half the outage's rate.
+At its full rate one **missed** them: 3.9% late reads, 16,900 refused writes, and a drain 3 times as fast as the build-up instead of 5.
+
+The misses have not been profiled. On `5fa3334`, `killed-node` and `rolling-restart` held at 60,000 and 80,000 operations/s.
+`scan` was interrupted after 90 s, before it had finished, and gave no result.
+
+One run each of `bd97e8c`, with the same settings on another such machine:
+
+| Scenario | Result |
+|---|---|
+| `killed-node` | **Missed**: 1.6% late reads, 19% in the worst second. No request failed |
+| `rolling-restart` | **Missed**: 41% late reads, and 121,807 requests refused as overloaded |
+| `overload`, for only 8 s | Met: 137% of the peak that was measured just before it, on a cache that had filled for 10 s, and recovery in 1 s |
+| `drop-table` | **Missed**: 3.3% late reads, 47% in the worst second |
+| `large-partition` | **Aborted**: one of its own writes was refused as overloaded |
