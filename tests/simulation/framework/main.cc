@@ -17,7 +17,12 @@ namespace widecore::simulation {
 namespace {
 
 // Simulated code never blocks, so its CPU time shows a hang, whatever the machine's load.
+#ifdef WIDECORE_SANITIZE
+// This build is about six times slower. The other build runs the same seeds with the lower limit.
+constexpr itimerval kSeedCpuTimeout{.it_value = {.tv_sec = 600}};
+#else
 constexpr itimerval kSeedCpuTimeout{.it_value = {.tv_sec = 120}};
+#endif
 constexpr unsigned kBlockedSeedTimeoutSeconds = 900;  // As in a deadlock of a sanitizer.
 constexpr int kViolationStatus = 3;
 
