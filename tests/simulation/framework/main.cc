@@ -18,7 +18,7 @@ namespace {
 
 // Simulated code never blocks, so its CPU time shows a hang, whatever the machine's load.
 #ifdef WIDECORE_SANITIZE
-// This build is about six times slower. The other build runs the same seeds with the lower limit.
+// This build is about ten times slower. The other build runs the same seeds with the lower limit.
 constexpr itimerval kSeedCpuTimeout{.it_value = {.tv_sec = 600}};
 #else
 constexpr itimerval kSeedCpuTimeout{.it_value = {.tv_sec = 120}};
