@@ -186,15 +186,27 @@ def test_roles_are_restored_into_another_cluster(
     write_records(create_records_table(admin, replication_factor=1), range(10))
     admin.execute("CREATE ROLE bidder WITH PASSWORD = 'secret' AND LOGIN = true")
     admin.execute("GRANT SELECT ON ks.records TO bidder")
-    admin.execute("CREATE SERVICE LEVEL lookups")
+    admin.execute(
+        "CREATE SERVICE LEVEL lookups WITH workload_type = 'interactive' AND timeout = 9s"
+    )
+    admin.execute("CREATE SERVICE LEVEL loads WITH workload_type = 'batch'")
     admin.execute("ATTACH SERVICE LEVEL lookups TO bidder")
     run_backup_command(source.nodes[0], "create", location, *list_password_flags("source"))
-    target, _ = start_with_password("target")
+    target, target_admin = start_with_password("target")
+    target_admin.execute("CREATE SERVICE LEVEL loads WITH timeout = 20s")
+    existing_level = list(target_admin.execute("LIST SERVICE LEVEL loads"))
     node, flags = target.nodes[0], list_password_flags("target")
     assert "superuser" in get_backup_error(node, "restore", location)
     result = run_backup_command(node, "restore", location, *flags, "--keyspace=ks")
     assert not result["has_restored_roles"]
     assert run_backup_command(node, "restore", location, *flags)["has_restored_roles"]
+    assert list(target_admin.execute("LIST SERVICE LEVEL loads")) == existing_level
+    for query in ("LIST SERVICE LEVEL lookups", "LIST ALL ATTACHED SERVICE LEVELS"):
+        assert list(target_admin.execute(query)) == list(admin.execute(query)) != []
+    target_admin.execute("ATTACH SERVICE LEVEL loads TO bidder")
+    run_backup_command(node, "restore", location, *flags, "--roles", "--allow-purged-deletions")
+    attached = target_admin.execute("LIST ATTACHED SERVICE LEVEL OF bidder").one()
+    assert attached.service_level == "loads"
     target.open_session(auth_provider=PlainTextAuthProvider("admin", "target"))
     bidder = target.open_session(auth_provider=PlainTextAuthProvider("bidder", "secret"))
     bidder.set_keyspace("ks")

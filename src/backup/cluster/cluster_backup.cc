@@ -62,6 +62,7 @@ Task<Result<BackupPlan>> make_plan(BackupContext& context, const BackupRequest& 
   CO_ASSIGN_OR_RETURN(plan.schema,
                       select_tables(metadata->get_schema(), request.selection, "the cluster"));
   plan.schema.roles = metadata->get_schema().roles;
+  plan.schema.service_levels = metadata->get_schema().service_levels;
   plan.schema.type_history = nullptr;
   for (const auto& table : list_tables(plan.schema)) {
     if (!are_legacy_keys_read(get_legacy_key_stage(*table))) continue;

@@ -87,8 +87,7 @@ class ClusterRestore {
                                     !request_.tables.target_table);
     if (summary_.has_restored_roles) {
       CO_RETURN_IF_ERROR(co_await apply_schema_changes(
-          cluster_,
-          plan_role_creation(*plan_.schema.roles, cluster_.get_metadata()->get_schema())));
+          cluster_, plan_role_creation(plan_.schema, cluster_.get_metadata()->get_schema())));
     }
     std::ignore = co_await remove_file(checkpoint_path_);
     co_return Result<>();

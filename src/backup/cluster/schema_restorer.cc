@@ -73,15 +73,23 @@ Result<SchemaCreation> plan_schema_creation(const Schema& saved_schema,
   return creation;
 }
 
-std::vector<SchemaChange> plan_role_creation(const RoleMap& roles, const Schema& schema) {
+std::vector<SchemaChange> plan_role_creation(const Schema& saved_schema, const Schema& schema) {
+  using enum ServiceLevelChange::Kind;
   std::vector<SchemaChange> changes;
-  for (const auto& [name, role] : roles) {
+  for (const auto& [name, level] : saved_schema.service_levels) {
+    if (schema.service_levels.contains(name)) continue;
+    changes.emplace_back(ServiceLevelChange{create, name, {}, level.workload_type, level.timeout});
+  }
+  for (const auto& [name, role] : *saved_schema.roles) {
     const Role* existing = schema.find_role(name);
     if (existing == nullptr) {
       changes.emplace_back(RoleChange{RoleChange::Kind::create, name, role.password_hash,
                                       role.can_login, role.is_superuser});
     } else if (existing->password_hash != role.password_hash) {
       continue;
+    }
+    if (!role.service_level.empty() && (existing == nullptr || existing->service_level.empty())) {
+      changes.emplace_back(ServiceLevelChange{attach, role.service_level, name, {}, {}});
     }
     for (const Grant& grant : role.grants) {
       const bool has_resource =

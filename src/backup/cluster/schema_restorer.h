@@ -15,9 +15,10 @@ struct SchemaCreation {
 Result<SchemaCreation> plan_schema_creation(const Schema& saved_schema,
                                             const cluster::ClusterMetadata& metadata);
 
-// Returns the changes that create the absent `roles`, with their grants on the objects of `schema`.
-// A role that has the saved password hash gets its grants too, so that a restore can be repeated.
-std::vector<SchemaChange> plan_role_creation(const RoleMap& roles, const Schema& schema);
+// Returns the changes that create the service levels and roles of `saved_schema` that `schema`
+// lacks, with the roles' grants on the objects of `schema`. A role that has the saved password hash
+// gets its grants too, and its service level if it has none, so that a restore can be repeated.
+std::vector<SchemaChange> plan_role_creation(const Schema& saved_schema, const Schema& schema);
 
 // Errors: those of ClusterService::change_schema().
 Task<Result<>> apply_schema_changes(cluster::ClusterService& cluster,
