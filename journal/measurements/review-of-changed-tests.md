@@ -237,6 +237,56 @@ A ninth independent model read the changes to existing tests from `21aa0b07` to 
 | The scenario `refresh` loads a new table | As strict; from reading. The former scenario remains as `write-surge`, with the same traffic and checks |
 | Types for ids and epochs, renamed fences, `ReadRoleTest`'s values, the options of the audit and of `scale.throughput` | As strict. No expected value or default changed |
 
+## Tenth review
+
+A tenth independent model read every modified or deleted file of `tests/faults`, `tests/audit`, `tests/simulation` and `tests/scenarios`, from 0.3.0 (`e52c9b1`) to `258e76f5`.
+Unless a row names a run, its verdict is from reading.
+
+### Process tests
+
+| Change | Verdict |
+|---|---|
+| `test_upgrade_clock_step.py` was rewritten for peers of 0.3.0 (`bb710590`) | **Less strict.** Three schedules still apply and had no successor: old peers restart during a step, a member is down during a rolling upgrade, and a fast peer runs beside a down member. They are restored, now also check the rows, and pass. The refused probes and the time that a join trusted were defects of 0.2.0 |
+| `test_upgrade.py` has no rolling upgrade from 0.1.0 or 0.2.0, and lost four tests of such mixed clusters | Accepted. Those releases cannot run beside this one. New tests check the refusal, and their data and snapshots after a full stop. The rolling upgrade from 0.3.0 has the same checks, and also runs beside a dead node |
+| `test_old_witness_that_has_restarted_verifies_no_disk` cuts the power, and no longer waits until the old node serves | As strict for the upgraded node, whose position file would otherwise verify it. The removed wait checked the behavior of 0.2.0 |
+| `test_column_dropped_before_the_upgrade_*` first waits for a metadata quorum | Stricter. A missing quorum can no longer cause the expected refusal |
+| `test_upgrade_address_change.py` requires a wait where it had an expected failure | Accepted as the cost of strict voters (`cec4a8bb`). It now checks the wait, and the schema after `confirm-disks` |
+| `test_upgrade_old_disk.py` | Stricter. Its expected failure passes. `confirm-clock` only lets 0.3.0 purge during the set-up |
+| `workload.py` | As strict. The generator only moved into a class; all weights, timeouts and client counts are unchanged |
+| `test_returning_holder.py`, `test_disk_faults.py` | Stricter. Each runs with and without the position file, and the variant without it is the original |
+| The scenario `rolling-restart` waits for `check-ready` after each start | Accepted. The workload requires that signal, and the limits are unchanged. The longer event dilutes the share of late requests, but not the worst second |
+| The audit's rollbacks choose between a kill and a power loss | No check is weaker, but only half of them now reach the witnesses. The others test the position file |
+| `injection.py`, `checker.py`, `test_formats.py`, `test_removal_barrier.py`, `test_stale_migration_source.py`, the rest of the audit, and `tests/scenarios` | As strict. They block the same links, follow a new message or flag, or add checks. The soak sets `max_write_age_seconds` so that it still purges |
+
+### Simulation
+
+| Change | Verdict |
+|---|---|
+| `DiskLossInjector` has two rollback schedules instead of three | Stricter. It no longer keeps witnesses reachable or lets them observe the writes first. The wait for a verification moved to the end of the seed. 30% of the stops keep the position file |
+| The operator runs `confirm-disks` beside a lost node or voter, and after any reboot beside a full disk that cannot start | **Less strict for availability, and not restored:** that wait is the cost of `245afe69`, and is in the manual. No check of data changed. Beside a lost node, the operator also confirms nodes that a waiver would verify, so only `WaiverTest` and `RestartDuringRemovalTest` require that case |
+| `History` accepts any expiry during a clock error | As strict. Only the new fault `clock_step` opens such a period, and `HistoryTest` checks its bounds |
+| `PurgeChecker` ignores tombstones in seeds with late writes, and those seeds have no TTLs | Stricter on the whole. They had no fast purging before, and now also check the timestamp floor. About an eighth of all seeds lose their TTLs |
+| `Workload`, the statements, `Scenario`, `ReplicaInspector` and the divergence schedule | Stricter. Pages of any size must be atomic, stores are read during repairs, and reads have `IN` lists |
+| Nodes are lost in seeds with disk losses | Stricter. The two kinds excluded each other before, and now only may not overlap |
+| With `--only`, `--require-coverage` requires only the probes of those fault kinds | As strict. No test used both flags |
+| A replacement is cancelled only after its admission (`2e315e15`) | The old schedule was wrong: it cancelled the cluster's own regrouping. The timeout and the checks are unchanged, and `TopologyOperatorTest` checks the new condition |
+| A seed has 600 s of CPU time with sanitizers instead of 120 s (`7deaf089`) | Accepted. The limit detects hangs, and CI runs the same seeds with 120 s in the `dev` build |
+| `ShortRollbackIsRepairedAlthoughTheWitnessDroppedItsBacklog` runs `accept-data-loss` | Accepted as the cost of `245afe69`. It first requires the wait, and then checks the same rows |
+| `IsolatedOriginalMissesAWriteAtAll` and `StatementWithoutATimestampTakesEffectAtItsArrival` assert what was an expected failure | The checks are exact, but **these two bugs were not fixed**: they became limits of the fault model, which the manual lists. Three other expected failures of `DelayedTruncationTest` now assert the correct result |
+| Tests propose the rename of a field directly | As strict. CQL now refuses it, but a node of 0.3.0 can still commit one |
+| The other tests and the fixtures | As strict. Only names, types and includes changed |
+
+### Planted bugs
+
+The split of `planted_bugs.toml` lost nothing: 68 of its 71 names remain among 134, with the same fault kinds and directed tests.
+
+| Bug | Verdict |
+|---|---|
+| `truncated_table_is_not_held` | Renamed to `truncated_table_is_not_blocked` (`f2f723f1`). Its directed test still fails with it |
+| `paused_witness_verifies_a_disk`, `isolated_witness_verifies_a_disk` | Their code is gone (`245afe69`), because no single witness verifies a disk. `one_witness_verifies_a_disk` plants that, and the injector still pauses and isolates witnesses. Seed 4 catches it |
+| `hedge_reuses_check_of_another_pair` | It still exists; two substitutions became one (`72aa7d14`). Seed 88 catches it |
+| `batch_is_not_logged`, `read_repair_copies_only_the_slice` | The same bugs in rewritten code. Seeds 10 and 7 catch them |
+
 ## Checks that were loosened earlier
 
 | Check | State |

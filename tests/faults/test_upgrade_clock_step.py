@@ -9,7 +9,7 @@ from cassandra.query import SimpleStatement
 
 from faults.test_upgrade import set_clock_offset, upgrade_node
 from harness.cluster import ClusterOptions, LocalCluster, Node, create_keyspace, wait_until
-from harness.releases import run_release_cluster
+from harness.releases import run_release_cluster, use_release
 
 pytestmark = pytest.mark.usefixtures("private_namespaces")
 
@@ -74,6 +74,68 @@ def test_rolling_upgrade_during_a_step_purges_no_unexpired_value(
             assert STEP_SECONDS - 5 < get_purge_time_lag(node) < STEP_SECONDS + 600
         set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
         wait_until(lambda: count_values(cluster) == ROW_COUNT, "all values are live again")
+
+
+def check_step_purges_no_value(
+    cluster: LocalCluster, node: Node, offset_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """`node` is upgraded, and the offset in `offset_path` is STEP_SECONDS."""
+    compact_after_purge_rounds(cluster)
+    assert STEP_SECONDS / 2 < get_purge_time_lag(node) < 2 * STEP_SECONDS
+    set_clock_offset(offset_path, 0, monkeypatch)
+    wait_until(lambda: count_values(cluster) == ROW_COUNT, "all values are live again")
+
+
+def test_upgraded_node_confirms_no_step_in_which_its_old_peers_restart(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+    with run_release_cluster("0.3.0", tmp_path / "cluster", FAST_PURGING) as cluster:
+        node, *old_nodes = cluster.nodes
+        write_expiring_rows(cluster)
+        upgrade_node(cluster, node)
+        compact_after_purge_rounds(cluster)
+        set_clock_offset(tmp_path / "clock_offset", STEP_SECONDS, monkeypatch)
+        with use_release("0.3.0"):
+            for old_node in old_nodes:
+                old_node.kill_process()
+                cluster.start_node(old_node)
+        check_step_purges_no_value(cluster, node, tmp_path / "clock_offset", monkeypatch)
+
+
+def test_member_that_was_down_during_a_rolling_upgrade_confirms_no_step(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+    with run_release_cluster("0.3.0", tmp_path / "cluster", FAST_PURGING) as cluster:
+        *upgraded_nodes, returning_node = cluster.nodes
+        write_expiring_rows(cluster)
+        returning_node.kill_process()
+        for node in upgraded_nodes:
+            upgrade_node(cluster, node)
+        set_clock_offset(tmp_path / "clock_offset", STEP_SECONDS, monkeypatch)
+        cluster.start_node(returning_node)
+        check_step_purges_no_value(cluster, returning_node, tmp_path / "clock_offset", monkeypatch)
+
+
+def test_upgrade_beside_a_down_member_adopts_no_time_of_a_fast_peer(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    set_clock_offset(tmp_path / "clock_offset", 0, monkeypatch)
+    with run_release_cluster("0.3.0", tmp_path / "cluster", FAST_PURGING) as cluster:
+        node, fast_node, down_node = cluster.nodes
+        write_expiring_rows(cluster)
+        fast_node.kill_process()
+        with monkeypatch.context() as patch, use_release("0.3.0"):
+            set_clock_offset(tmp_path / "fast_clock_offset", STEP_SECONDS, patch)
+            cluster.start_node(fast_node)
+        down_node.kill_process()
+        upgrade_node(cluster, node)
+        wait_until(lambda: has_problem(node, "clock"), "the node has compared its clock")
+        set_clock_offset(tmp_path / "clock_offset", STEP_SECONDS, monkeypatch)
+        cluster.start_node(down_node)
+        upgrade_node(cluster, fast_node)
+        check_step_purges_no_value(cluster, node, tmp_path / "clock_offset", monkeypatch)
 
 
 def test_new_node_takes_the_purge_time_from_peers_of_the_last_release(
