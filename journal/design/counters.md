@@ -38,7 +38,7 @@ It is needed only if a tombstone that the leader lacks can become purgeable in t
 ## Checks
 
 - The first checker gave increments ascending powers of 4. Of two totals with one version the larger wins, which was then always the later one, and that could hide a reused version. The deltas now descend.
-- Seeds catch five of the eight planted bugs within 14 seeds each. Two others survived 150 seeds, because a restarted node normally catches up before it serves, and a quorum read usually returns the missing version. Directed tests catch those two, and the one of a discarded span.
+- Seeds catch five of the eight planted bugs within 14 seeds each. Two others survived 150 seeds, because a restarted node normally catches up before it serves, and a quorum read usually returns the missing version. Directed tests catch those two, and the one of a discarded span. [Atomic batches](#atomic-batches) added six more.
 - No test fails if a fold reads only the local replica. The leader's own disk has all acknowledged shards of its node, and a rebuild copies from all peers. The read at `ALL` is for a delayed base after a disk loss, and rests on the argument alone.
 - 1,200 seeds passed with the first checker, and 1,200 others with the present one.
 - The audit's `processes`, `disks` and `topology` schedules each passed once with `--counters --backup`: 182,000 acknowledged requests, and 787 with an unknown outcome.
@@ -59,20 +59,53 @@ so these two runs of 3 s show only rough ratios. Each entry is requests per seco
 The target of 50,000 increments per second on one key was met in one run of two; plain writes were as slow in the other. Of the million keys about 14% existed, and all fitted in memory.
 A quiet machine and data larger than memory remain to be measured. One statement that increments 100, 1,000 or 10,000 rows of a partition took 6 to 8, 8 to 13 and 59 to 86 ms.
 
-## A promise that did not hold
+## Atomic batches
 
 The manual first said that a statement or batch is atomic within a partition, like any other write. A check on real processes refuted that: one of 42,000 reads at `ONE`, on a replica that had just restarted,
 showed a part of a batch. A shard is cumulative, so a later increment of `a` carries the `a` part of an earlier statement on `a` and `b` to a replica that has missed that statement. No total was wrong.
-With increments at `ONE` and the loss of the leader's disk, the partial row stayed. That is fixed within a row. **Across rows the promise was withdrawn, not fixed**; Cassandra does not make it either.
+With increments at `ONE` and the loss of the leader's disk, the partial row stayed. The first fix covered one row, and withdrew the promise across rows. The second restores it.
+
+A write that carries a total must carry all statements in that total, unless its receiver has them. So a design must send more, start new shards, or let the receiver refuse. Only the first and the last two were built.
 
 | Option | Verdict |
 |---|---|
-| **Each round sends the leader's other shards of its rows again** | Chosen. It covers one row, but no batch over several rows, and no shard below the timestamp floor |
-| The leader remembers the counters that undelivered rounds have changed together, and sends them again. If that set is full, it draws a new incarnation | It looks complete, and is not built. The leader keeps no state between rounds today |
+| Each round sends the leader's other shards of its rows again | The first fix. It covers no second row, no shard below the timestamp floor, and no column that was deleted since |
+| Each round sends all of the leader's shards of the partition | An increment costs as much as its partition |
+| The leader remembers what undelivered rounds have changed together, and sends that again. If that set is full, it draws a new incarnation | It looked complete. But beside a dead replica the set fills again and again, each time every counter of the core gets a new shard, and nothing folds. So counters grow with the traffic for the whole outage, also those that are in no batch. It also depends on delivery state across topology changes |
+| A replica refuses a total whose earlier batches it lacks, and copies the partition | No growth at all, but it changes the write path and the replay of all tables. A returning replica could not join a quorum until it has copied, and over 256 partitions become a full repair |
+| **A shard for each row set, which is always written whole** | Chosen. Atomicity needs no state in the leader and no knowledge of replicas, and an increment of one row writes the same cells as before |
+| **Shared row sets, once a group has over 16 shards** | Chosen as well, as a cache that can be dropped at any time. See below |
+
+Row sets alone have one bad case: a static total that is incremented with a new row each time gets one shard for each row until a fold. With folds it has at most 10 cells. Without them,
+3,200 statements would leave 3,200 shards, and with shared row sets they leave at most 82. A fixed size for a shared set would make the growth linear in the traffic, so its size follows the number of shards.
+That growth ends once a set holds all rows, unless they exceed 64 KiB. It is then one shard for about 1,000 statements, for as long as the outage lasts.
+
+Two designs for a deleted member of a row set were dropped. Sending its tombstone would bring a part of a deletion of several rows. A count of the members in each version
+detects any missing one, but a fold of the static total would then end the shards of all rows. Hashing the tombstones into the id has neither effect.
+
+The path of a shard grew from 21 to 33 bytes: 8 for the row set, and 4 because a busy static total starts hundreds of generations per second, which would exhaust 32 bits in months.
+
+### Folds can split a statement too
+
+A base hides a late version of its own counter, but not the same write's shards of other counters. Reasoning found two such cases, and no seed had either.
+
+- The write is in a replica's stalled log during the read at `ALL`. A first test with a stall of 1 s passed without a fix, because a restarting leader waits for its witnesses to sync. With 30 s it returned 11 and 101
+  instead of 111 and 101. A fold now reads twice.
+- The write is only in an image of the leader's disk, which returns after a fold on another disk. This remains, as a [known issue](../../docs/known-issues.md#wrong-answers). New groups after each loss of a disk
+  would fix it, but those never fold, so a counter would grow with each loss.
+
+A deletion can also separate the increments of a batch, if its timestamp is between those of their counters. One timestamp for a whole batch would need a group for each batch, and groups never fold.
+
+### Checks of atomicity
+
+- `CounterSetTest` runs 1,000 random histories with deletions, floors, restarts, evictions and delayed folds, and gives each write to a replica that has missed all others.
+- On real processes, a replica that catches up at 64 KiB/s showed partial batches at `ONE` before the change, and none after it.
+- Seeds 1 to 800 with `--counters` pass. With one row set for all rows planted, seed 93 is the first that fails. Directed tests catch the five other new planted bugs.
 
 ## Costs
 
 - A cold counter costs a disk read for each increment.
 - An increment needs its leader's disk and cannot be hedged, so a stalled replica makes its increments time out.
-- The cells of a removed node stay, about 70 bytes for each counter that it led.
+- The cells of a removed node stay, about 85 bytes for each counter that it led.
+- A counter that is in batches with many different rows costs a fold, two reads at `ALL` and a write, for each 9 of them.
 - Tables without counters pay a few predictable branches in each write, and one in the merge of each collection element.

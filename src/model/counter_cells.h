@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <span>
 
 #include "base/encoding.h"
@@ -8,18 +9,19 @@
 // A counter is stored like a collection: as last-write-wins cells whose totals add up to its value.
 // See docs/internals/counters.md.
 //
-//           path                                                value
-//   base    tag:u8 group_id:u64                                 min_generation:u64 total:u64
-//   shard   tag:u8 group_id:u64 generation:u32 incarnation:u64  version:u64 total:u64
+//           path                                                  value
+//   base    tag group_id                                          min_generation total
+//   shard   tag group_id generation incarnation row_set_id        version total
 //
-// All integers are big-endian, and totals wrap around. The cells of a group have one timestamp, so
-// the larger value wins. A base replaces the shards of its group below its `min_generation`.
+// The tag is a byte, and the other fields are big-endian 64-bit integers. Totals wrap around. The
+// cells of a group have one timestamp, so the larger value wins. A base replaces the shards of its
+// group below its `min_generation`.
 namespace widecore {
 
 // No other path of these sizes starts with this byte.
 inline constexpr char kCounterPathTag = 1;
 inline constexpr size_t kCounterBasePathSize = 9;
-inline constexpr size_t kCounterShardPathSize = 21;
+inline constexpr size_t kCounterShardPathSize = 33;
 inline constexpr size_t kCounterValueSize = 16;
 
 struct CounterBase {
@@ -30,10 +32,14 @@ struct CounterBase {
 
 struct CounterShard {
   uint64_t group_id = 0;
-  uint32_t generation = 0;
+  uint64_t generation = 0;
   uint64_t incarnation = 0;
+  uint64_t row_set_id = 0;
   uint64_t version = 0;
   uint64_t total = 0;
+
+  // The order of the paths.
+  auto operator<=>(const CounterShard&) const = default;
 };
 
 inline bool is_counter_base(const Cell& cell) {
@@ -56,8 +62,9 @@ inline CounterBase decode_counter_base(const Cell& cell) {
 // Requires is_counter_shard().
 inline CounterShard decode_counter_shard(const Cell& cell) {
   return {load_big_endian<uint64_t>(cell.path.data() + 1),
-          load_big_endian<uint32_t>(cell.path.data() + 9),
-          load_big_endian<uint64_t>(cell.path.data() + 13),
+          load_big_endian<uint64_t>(cell.path.data() + 9),
+          load_big_endian<uint64_t>(cell.path.data() + 17),
+          load_big_endian<uint64_t>(cell.path.data() + 25),
           load_big_endian<uint64_t>(cell.value.data()),
           load_big_endian<uint64_t>(cell.value.data() + 8)};
 }
@@ -71,9 +78,8 @@ inline void append_counter_cell(ByteBuffer& output, const CounterBase& base) {
 }
 inline void append_counter_cell(ByteBuffer& output, const CounterShard& shard) {
   output.push_back(kCounterPathTag);
-  append_big_endian(output, shard.group_id);
-  append_big_endian(output, shard.generation);
-  for (const uint64_t field : {shard.incarnation, shard.version, shard.total}) {
+  for (const uint64_t field : {shard.group_id, shard.generation, shard.incarnation,
+                               shard.row_set_id, shard.version, shard.total}) {
     append_big_endian(output, field);
   }
 }

@@ -6,7 +6,15 @@ from pathlib import Path
 import pytest
 from cassandra import InvalidRequest
 
-from faults.counters import CounterLoad, Read, Request, find_violation, get_delta
+from faults.counters import (
+    CounterLoad,
+    Read,
+    Request,
+    Row,
+    find_partial_statement,
+    find_violation,
+    get_delta,
+)
 from faults.history import Outcome
 from faults.injection import (
     block_links,
@@ -27,8 +35,8 @@ from harness.cluster import (
 from harness.releases import PREVIOUS_RELEASE, run_release_cluster, wait_until_upgraded
 
 
-def wait_for_increments(load: CounterLoad) -> None:
-    expected_count = load.count_outcomes()[Outcome.OK] + 300
+def wait_for_increments(load: CounterLoad, count: int = 300) -> None:
+    expected_count = load.count_outcomes()[Outcome.OK] + count
     wait_until(lambda: load.count_outcomes()[Outcome.OK] >= expected_count, "increments succeed")
 
 
@@ -60,6 +68,20 @@ def test_increments_count_once_through_faults(
         wait_for_transition(cluster.nodes)
         wait_for_increments(load)
     print(load.count_outcomes())
+    assert not load.list_violations(cluster.open_session())
+
+
+def test_replica_that_is_catching_up_shows_no_part_of_a_batch(
+    private_namespaces: None, start_cluster: Callable[[ClusterOptions], LocalCluster]
+) -> None:
+    settings = {"max_replay_rate": "64K"}
+    cluster = start_cluster(ClusterOptions(memory_per_core="128M", settings=settings))
+    with CounterLoad(cluster.open_session(), [node.address for node in cluster.nodes]) as load:
+        for node in cluster.nodes:
+            wait_for_increments(load)
+            with block_links(list_links_between([node], cluster.nodes)):
+                wait_for_increments(load, 5000)
+            wait_for_increments(load, 3000)
     assert not load.list_violations(cluster.open_session())
 
 
@@ -96,3 +118,13 @@ def test_checker_judges_one_increment(outcome: Outcome, end: int, allowed_values
         violation = find_violation(increments, Read(0, value * get_delta(0), start=2, end=4))
         assert (violation is None) == (value in allowed_values), violation
     assert find_violation(increments, Read(0, get_delta(1), start=2, end=4))
+
+
+def test_checker_finds_a_part_of_a_statement() -> None:
+    batch = Request(0)
+    increments = {0: [Request(0), batch], 8: [batch], 1: [batch]}
+    first_row, second_row = Row(0, get_delta(1), 1, 1), Row(8, get_delta(0), 0, 1)
+    assert not find_partial_statement(increments, 0, [first_row, second_row])
+    assert not find_partial_statement(increments, 0, [Row(0, get_delta(0), 0, 0)])
+    assert find_partial_statement(increments, 0, [first_row])
+    assert find_partial_statement(increments, 0, [first_row._replace(row_marks=0), second_row])

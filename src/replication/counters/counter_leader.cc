@@ -94,12 +94,11 @@ Result<std::shared_ptr<const ReplicaMap>> CounterLeader::find_replica_map(const 
 }
 
 Task<> CounterLeader::run_rounds(Queues::iterator queue, Token token) {
-  const PartitionKey key{queue->first.first, token, queue->first.second};
   for (auto& batches = queue->second; !batches.empty();) {
     const std::shared_ptr<Batch> batch = std::move(batches.front());
     batches.pop_front();
     round_count_.increment();
-    batch->status = co_await run_round(key, *batch);
+    batch->status = co_await run_round(queue->first, token, *batch);
     batch->is_finished.set();
     // The next round must read what this one has sent to any replica.
     if (!batch->status && batch->status.error().may_be_applied()) {
@@ -150,8 +149,11 @@ Task<Result<>> CounterLeader::read_all_versions(const PartitionKey& key, Request
   co_return co_await read_counters(key, options, /*is_local=*/false, counters);
 }
 
-Task<Result<>> CounterLeader::run_round(PartitionKey key, const Batch& batch) {
-  CounterSet counters;
+Task<Result<>> CounterLeader::run_round(const PartitionId& partition_id, Token token,
+                                        const Batch& batch) {
+  const PartitionKey key{partition_id.first, token, partition_id.second};
+  // A failed round discards the shared row set, which may have deletions that were not applied.
+  CounterSet counters(shared_row_sets_.take_row_set(partition_id));
   for (ByteReader reader(batch.partitions); !reader.is_at_end();) {
     co_await counters.add_deltas(reader.read_sized_bytes());
   }
@@ -161,7 +163,7 @@ Task<Result<>> CounterLeader::run_round(PartitionKey key, const Batch& batch) {
   const TableSchema* const table = directory_.find_table(key.table_id);
   const CounterSet::TimestampBounds bounds =
       get_timestamp_bounds(*table, key.token, options.creation_time);
-  co_await counters.add_sibling_counters(*table);
+  co_await counters.complete_row_sets(*table);
   CounterWriter writer;
   if (Result<> status = co_await read_all_versions(key, options, counters, writer); !status) {
     Error& error = status.error();
@@ -175,10 +177,12 @@ Task<Result<>> CounterLeader::run_round(PartitionKey key, const Batch& batch) {
   CO_ASSIGN_OR_RETURN(const auto map, find_replica_map(key));
   options.requires_local_replica = true;
   CO_RETURN_IF_ERROR(co_await writes_.coordinate_write(*map, {key, partition}, options));
+  if (std::optional<SharedRowSet> row_set = counters.take_shared_row_set()) {
+    shared_row_sets_.store_row_set(partition_id, std::move(*row_set));
+  }
   if (counters.needs_fold() && can_start_fold(*map, key)) {
-    CounterSet keys = co_await counters.copy_keys();
-    spawn(run_fold({key.table_id, std::string(key.bytes)}, key.token, std::move(keys), writer,
-                   batch.options));
+    CounterSet keys = co_await counters.copy_foldable_counters();
+    spawn(run_fold(partition_id, token, std::move(keys), writer, batch.options));
   }
   co_return {};
 }
@@ -204,10 +208,14 @@ Task<> CounterLeader::run_fold(PartitionId partition, Token token, CounterSet co
   folding_partitions_.erase(partition);
 }
 
-// The blocking read repair leaves the current shards of `writer` on all replicas.
+// The blocking read repair of the first read leaves the current shards of `writer` on all replicas.
+// They have then also synced all writes of earlier processes, which the second read finds. A base
+// without such a write would hide it in this counter, and not in the others that it changes.
 Task<Result<>> CounterLeader::fold_shards(PartitionKey key, CounterSet& counters,
                                           CounterWriter writer, RequestOptions options) {
-  CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/false, counters));
+  for (int read_index = 0; read_index < 2; ++read_index) {
+    CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/false, counters));
+  }
   // A later incarnation may have chosen its generation before the repair.
   if (get_writer(key.table_id) != writer) co_return {};
   const ByteBuffer partition = co_await counters.encode_fold(writer);

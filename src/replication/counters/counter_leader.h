@@ -30,7 +30,7 @@ class CounterLeader {
   Task<Result<>> apply_deltas(Mutation mutation, RequestOptions options);
 
  private:
-  using PartitionId = std::pair<TableId, std::string>;
+  using PartitionId = SharedRowSetCache::PartitionId;
 
   // The requests of one round.
   struct Batch {
@@ -49,7 +49,7 @@ class CounterLeader {
 
   // Runs rounds until `queue` is empty, and then erases it.
   Task<> run_rounds(Queues::iterator queue, Token token);
-  Task<Result<>> run_round(PartitionKey key, const Batch& batch);
+  Task<Result<>> run_round(const PartitionId& partition_id, Token token, const Batch& batch);
   // Adds the stored data to `counters`: that of this replica, or else that at the level of
   // `options`.
   Task<Result<>> read_counters(const PartitionKey& key, const RequestOptions& options,
@@ -74,6 +74,7 @@ class CounterLeader {
   Queues queues_;  // Of the partitions that have a round, with the batches that follow it.
   size_t queued_bytes_ = 0;
   std::set<PartitionId> folding_partitions_;
+  SharedRowSetCache shared_row_sets_;
   uint64_t incarnation_ = 0;
   uint64_t discard_count_ = 0;  // Of the store, at the start of the incarnation.
 

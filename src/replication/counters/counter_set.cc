@@ -2,29 +2,42 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "base/checksum.h"
 #include "model/cell_merge.h"
-#include "model/counter_cells.h"
 #include "model/merge.h"
 #include "model/partition_transform.h"
 #include "model/read_command.h"
+#include "runtime/clock.h"
 #include "runtime/scheduler.h"
 
 namespace widecore::replication {
 namespace {
 
+// A generation with more shards of one writer is ended, so that a fold can replace them.
+constexpr size_t kMaxShardsPerGeneration = 8;
+// A group with more shards is not being folded, so its statements share a row set.
+constexpr size_t kMaxShardsWithoutSharing = 16;
+// A larger statement never joins a shared row set, which every later write would repeat.
+constexpr size_t kMaxSharedStatementBytes = 4_KiB;
+// A shared row set is replaced after a larger write.
+constexpr size_t kMaxSharedWriteBytes = 64_KiB;
+
 // The cells of one counter that one node has written with one timestamp.
 struct Group {
   CounterBase base;
-  std::optional<CounterShard> current_shard;
-  absl::InlinedVector<CounterShard, 2> retired_shards;  // Those of earlier incarnations.
+  absl::InlinedVector<CounterShard, 2> shards;  // Sorted, so their generations ascend.
 };
 
+uint64_t add_to_hash(uint64_t hash, uint64_t value) {
+  std::array<char, sizeof(value)> bytes{};
+  store_big_endian(bytes.data(), value);
+  return compute_hash({bytes.data(), bytes.size()}, hash);
+}
+
 uint64_t compute_group_id(const CounterWriter& writer, Timestamp timestamp) {
-  std::array<char, sizeof(Timestamp)> bytes{};
-  store_big_endian(bytes.data(), timestamp);
-  return compute_hash({bytes.data(), bytes.size()}, writer.owner_id);
+  return add_to_hash(writer.owner_id, timestamp);
 }
 
 // `cells` are reconciled.
@@ -36,14 +49,15 @@ Group collect_group(std::span<const Cell> cells, const CounterWriter& writer, Ti
     }
     if (!is_counter_shard(cell)) continue;
     const CounterShard shard = decode_counter_shard(cell);
-    if (shard.group_id != group.base.group_id) continue;
-    if (shard.incarnation == writer.incarnation) {
-      group.current_shard = shard;
-    } else {
-      group.retired_shards.push_back(shard);
-    }
+    if (shard.group_id == group.base.group_id) group.shards.push_back(shard);
   }
   return group;
+}
+
+size_t count_own_shards(const Group& group, const CounterWriter& writer, uint64_t generation) {
+  return std::ranges::count_if(group.shards, [&](const CounterShard& shard) {
+    return shard.generation == generation && shard.incarnation == writer.incarnation;
+  });
 }
 
 // Returns the timestamp of the group that `writer` continues or joins. A counter keeps one
@@ -60,24 +74,56 @@ std::optional<Timestamp> select_timestamp(std::span<const Cell> cells, const Cou
   return best ? std::optional(best->second) : std::nullopt;
 }
 
-CounterShard create_shard(const Group& group, const CounterWriter& writer) {
-  uint64_t generation = group.base.min_generation;
-  for (const CounterShard& shard : group.retired_shards) {
-    generation = std::max<uint64_t>(generation, shard.generation);
-  }
-  return {group.base.group_id, static_cast<uint32_t>(generation + 1), writer.incarnation};
+// Returns the generation of the shards that get deltas. It is the highest, so `writer` never
+// returns to a shard that a fold may be replacing.
+uint64_t select_generation(const Group& group, const CounterWriter& writer) {
+  if (group.shards.empty()) return group.base.min_generation + 1;
+  const uint64_t highest = group.shards.back().generation;
+  const size_t own_count = count_own_shards(group, writer, highest);
+  // While an earlier generation awaits its fold, a new one would only add shards.
+  const bool is_full =
+      own_count > kMaxShardsPerGeneration && group.shards.front().generation == highest;
+  return own_count == 0 || is_full ? highest + 1 : highest;
 }
 
-// Returns the base that replaces the shards below the current one, if there are any.
-std::optional<CounterBase> fold_group(const Group& group) {
-  if (!group.current_shard) return std::nullopt;
-  CounterBase base = group.base;
-  for (const CounterShard& shard : group.retired_shards) {
-    if (shard.generation >= group.current_shard->generation) continue;
-    base.min_generation = group.current_shard->generation;
-    base.total += shard.total;
+bool has_equal_path(const CounterShard& left, const CounterShard& right) {
+  return std::tie(left.group_id, left.generation, left.incarnation, left.row_set_id) ==
+         std::tie(right.group_id, right.generation, right.incarnation, right.row_set_id);
+}
+
+// Sorts `memberships` by row set, and adds up those of each.
+void merge_memberships(auto& memberships) {
+  std::ranges::sort(memberships, {}, [](const auto& entry) { return entry.row_set_id; });
+  size_t count = 0;
+  for (const auto& entry : memberships) {
+    if (count == 0 || memberships[count - 1].row_set_id != entry.row_set_id) {
+      memberships[count++] = entry;
+    } else if (entry.delta) {
+      memberships[count - 1].delta = memberships[count - 1].delta.value_or(0) + *entry.delta;
+    }
   }
-  return base.min_generation > group.base.min_generation ? std::optional(base) : std::nullopt;
+  memberships.resize(count);
+}
+
+using Deltas = absl::InlinedVector<std::pair<Bytes, Cell>, 4>;  // With their positions.
+
+// Returns whether all of `cells` are deltas.
+bool collect_deltas(Bytes position, CellCursor cells, Deltas& deltas) {
+  bool has_only_deltas = true;
+  for (Cell cell; cells.read_next(cell);) {
+    if (is_counter_delta(cell)) {
+      deltas.emplace_back(position, cell);
+    } else {
+      has_only_deltas = false;
+    }
+  }
+  return has_only_deltas;
+}
+
+ByteBuffer merge_two_partitions(Bytes left, Bytes right) {
+  ByteBuffer merged;
+  merge_partitions(std::array{left, right}, merged);
+  return merged;
 }
 
 }  // namespace
@@ -121,38 +167,51 @@ class CounterSet::RowEncoder {
   std::deque<ByteBuffer> cell_bytes_;
 };
 
-bool CounterSet::add_row_deltas(Bytes position, CellCursor cells) {
-  bool has_only_deltas = true;
-  for (Cell cell; cells.read_next(cell);) {
-    if (!is_counter_delta(cell)) {
-      has_only_deltas = false;
-      continue;
-    }
-    State& state = counters_[{std::string(position), cell.column_id}];
-    state.delta += load_big_endian<uint64_t>(cell.value.data());
-    state.timestamp = std::min(state.timestamp, cell.liveness.timestamp);
-  }
-  return has_only_deltas;
-}
-
 Task<> CounterSet::add_deltas(Bytes partition) {
   const PartitionView view = parse_partition(partition);
+  Deltas deltas;
   bool has_only_deltas =
-      add_row_deltas({}, CellCursor(view.header.static_cells)) && !view.header.tombstone;
+      collect_deltas({}, CellCursor(view.header.static_cells), deltas) && !view.header.tombstone;
+  uint64_t row_set_id = deltas.empty() ? 0 : 1;
   for (EntryCursor entry(view.entries); entry.is_valid(); entry.advance()) {
+    const size_t delta_count = deltas.size();
     has_only_deltas &= entry.is_row() &&
-                       add_row_deltas(entry.get_position(), entry.get_row().get_cells()) &&
+                       collect_deltas(entry.get_position(), entry.get_row().get_cells(), deltas) &&
                        !entry.get_row().tombstone;
+    if (deltas.size() > delta_count) row_set_id = compute_hash(entry.get_position(), row_set_id);
     co_await yield_if_needed();
   }
-  if (has_only_deltas) co_return;
-  other_changes_.push_back(transform_partition(
-      view, {[](Cell& cell) { return !is_counter_delta(cell); },
-             [](Tombstone tombstone) { return tombstone; }, [](Liveness) { return Liveness(); }}));
+  Bytes deletions;
+  if (!has_only_deltas) {
+    deletions = other_changes_.emplace_back(transform_partition(
+        view,
+        {[](Cell& cell) { return !is_counter_delta(cell); },
+         [](Tombstone tombstone) { return tombstone; }, [](Liveness) { return Liveness(); }}));
+    row_set_id = compute_hash(deletions, row_set_id);
+  }
+  if (deltas.empty()) co_return;
+  if ((!has_only_deltas || deltas.front().first != deltas.back().first) &&
+      partition.size() <= kMaxSharedStatementBytes) {
+    has_shareable_statement_ = true;
+    if (shared_row_set_) {
+      row_set_id = shared_row_set_->id;
+      ByteBuffer& shared_deletions = shared_row_set_->deletions;
+      if (!has_only_deltas) shared_deletions = merge_two_partitions(shared_deletions, deletions);
+    }
+  }
+  for (const auto& [position, cell] : deltas) {
+    State& state = counters_[{std::string(position), cell.column_id}];
+    if (state.memberships.empty() || state.memberships.back().row_set_id != row_set_id) {
+      state.memberships.push_back({row_set_id, 0});
+    }
+    *state.memberships.back().delta += load_big_endian<uint64_t>(cell.value.data());
+    const Timestamp timestamp = cell.liveness.timestamp;
+    state.timestamp = std::min(state.timestamp.value_or(timestamp), timestamp);
+    co_await yield_if_needed();
+  }
 }
 
-Task<> CounterSet::add_sibling_counters(const TableSchema& table) {
-  constexpr ColumnId kMaxColumnId = std::numeric_limits<ColumnId>::max();
+Task<> CounterSet::complete_row_sets(const TableSchema& table) {
   // `table` may be gone after a yield.
   std::vector<ColumnId> static_ids;
   std::vector<ColumnId> regular_ids;
@@ -160,21 +219,48 @@ Task<> CounterSet::add_sibling_counters(const TableSchema& table) {
     if (column.is_primary_key()) continue;
     (column.kind == ColumnKind::regular ? regular_ids : static_ids).push_back(column.id);
   }
+  const auto add_row = [&](Bytes position, std::span<const Membership> memberships) {
+    for (const ColumnId id : position.empty() ? static_ids : regular_ids) {
+      State& state = counters_[{std::string(position), id}];
+      for (const Membership& entry : memberships) state.memberships.push_back({entry.row_set_id});
+      merge_memberships(state.memberships);
+    }
+  };
+  const bool uses_shared_row_set = shared_row_set_ && has_shareable_statement_;
+  if (uses_shared_row_set) {
+    for (ByteReader reader(shared_row_set_->positions); !reader.is_at_end();) {
+      add_row(reader.read_sized_bytes(), std::array{Membership{shared_row_set_->id}});
+      co_await yield_if_needed();
+    }
+    shared_row_set_->positions.clear();
+    if (!shared_row_set_->deletions.empty()) {
+      other_changes_.emplace_back(shared_row_set_->deletions.view());
+    }
+  }
+  constexpr ColumnId kMaxColumnId = std::numeric_limits<ColumnId>::max();
   for (auto entry = counters_.begin(); entry != counters_.end();) {
     const std::string& position = entry->first.first;
-    for (const ColumnId id : position.empty() ? static_ids : regular_ids) {
-      counters_.try_emplace({position, id}, State{.is_sibling = true});
+    const auto row_end = counters_.upper_bound({position, kMaxColumnId});
+    absl::InlinedVector<Membership, 4> memberships;
+    for (; entry != row_end; ++entry) {
+      std::ranges::copy(entry->second.memberships, std::back_inserter(memberships));
     }
-    entry = counters_.upper_bound({position, kMaxColumnId});
+    merge_memberships(memberships);
+    add_row(position, memberships);
+    if (uses_shared_row_set &&
+        std::ranges::binary_search(memberships, shared_row_set_->id, {}, &Membership::row_set_id)) {
+      append_sized_bytes(shared_row_set_->positions, position);
+      ++shared_row_count_;
+    }
     co_await yield_if_needed();
   }
 }
 
-Task<CounterSet> CounterSet::copy_keys() const {
+Task<CounterSet> CounterSet::copy_foldable_counters() const {
   CounterSet copy;
   for (const auto& [key, state] : counters_) {
-    if (state.is_sibling) continue;
-    copy.counters_.emplace_hint(copy.counters_.end(), key, State());
+    if (!state.fold_limit) continue;
+    copy.counters_.emplace_hint(copy.counters_.end(), key, State{.fold_limit = state.fold_limit});
     co_await yield_if_needed();
   }
   co_return copy;
@@ -199,6 +285,8 @@ Task<> CounterSet::add_stored_data(ByteBuffer partition) {
 
 Task<> CounterSet::add_version(Bytes partition) {
   const PartitionView view = parse_partition(partition);
+  partition_deletion_timestamp_ =
+      std::max(partition_deletion_timestamp_, view.header.tombstone.timestamp);
   EntryCursor entry(view.entries);
   for (auto& [key, state] : counters_) {
     const auto& [position, column_id] = key;
@@ -219,6 +307,92 @@ Task<> CounterSet::add_version(Bytes partition) {
   }
 }
 
+// A shard cannot be sent again once it is deleted, or below `min_continued_group`. Either event
+// changes the id of its row set, so the other shards of that set are not continued without it.
+Task<> CounterSet::resolve_row_set_ids(Timestamp min_continued_group) {
+  struct Exclusions {
+    uint64_t tombstone_hash = 0;
+    Timestamp max_ended_group = kMissingTimestamp;
+  };
+  std::map<uint64_t, Exclusions> exclusions_by_row_set;
+  for (auto& [key, state] : counters_) {
+    state.cells.resize(reconcile_cells(state.cells, state.tombstone).size());
+    Exclusions counter;
+    for (const Cell& cell : state.cells) {
+      const Timestamp timestamp = cell.liveness.timestamp;
+      if (cell.path.empty()) {
+        state.tombstone.timestamp = timestamp;
+      } else if (timestamp < min_continued_group) {
+        counter.max_ended_group = std::max(counter.max_ended_group, timestamp);
+      }
+    }
+    if (state.tombstone.timestamp > partition_deletion_timestamp_) {
+      counter.tombstone_hash =
+          add_to_hash(compute_hash(key.first, key.second), state.tombstone.timestamp);
+    }
+    for (const Membership& membership : state.memberships) {
+      Exclusions& row_set = exclusions_by_row_set[membership.row_set_id];
+      row_set.tombstone_hash += counter.tombstone_hash;
+      row_set.max_ended_group = std::max(row_set.max_ended_group, counter.max_ended_group);
+    }
+    co_await yield_if_needed();
+  }
+  for (auto& [key, state] : counters_) {
+    for (Membership& membership : state.memberships) {
+      uint64_t& id = membership.row_set_id;
+      const Exclusions& row_set = exclusions_by_row_set[id];
+      id = add_to_hash(id, partition_deletion_timestamp_);
+      id = add_to_hash(id, row_set.tombstone_hash);
+      id = add_to_hash(id, row_set.max_ended_group);
+    }
+    merge_memberships(state.memberships);
+    co_await yield_if_needed();
+  }
+}
+
+void CounterSet::update_shards(State& state, const CounterWriter& writer, TimestampBounds bounds,
+                               Shards& shards) {
+  const Timestamp timestamp =
+      select_timestamp(state.cells, writer, bounds.min_continued_group)
+          .value_or(
+              std::max({*state.timestamp, state.tombstone.timestamp + 1, bounds.min_new_group}));
+  const Group group = collect_group(state.cells, writer, timestamp);
+  const uint64_t generation = select_generation(group, writer);
+  const size_t stored_count = shards.size();
+  for (const auto& [row_set_id, delta] : state.memberships) {
+    if (!delta) continue;
+    CounterShard shard{group.base.group_id, generation, writer.incarnation, row_set_id};
+    const std::span stored(shards.data(), stored_count);
+    const auto entry = std::ranges::upper_bound(stored, shard, {}, &Shards::value_type::first);
+    const bool is_stored = entry != stored.end() && has_equal_path(entry->first, shard);
+    CounterShard& target = is_stored ? entry->first : shards.emplace_back(shard, timestamp).first;
+    ++target.version;
+    target.total += *delta;
+  }
+  const size_t shard_count = group.shards.size() + shards.size() - stored_count;
+  max_shard_count_ = std::max(max_shard_count_, shard_count);
+  if (shards.size() > stored_count) {
+    max_grown_shard_count_ = std::max(max_grown_shard_count_, shard_count);
+    std::ranges::sort(shards);
+  }
+  if (!group.shards.empty() && group.shards.front().generation < generation) {
+    state.fold_limit = {timestamp, generation};
+    needs_fold_ = true;
+  }
+}
+
+// A round reads all shards of the largest group anyway, so a shared row set may have as many rows.
+// That group then grows with the square root of the statement count, and not beyond the row count.
+void CounterSet::update_shared_row_set(size_t write_size) {
+  if (!has_shareable_statement_) return;
+  if ((shared_row_set_ ? max_shard_count_ : max_grown_shard_count_) <= kMaxShardsWithoutSharing) {
+    shared_row_set_.reset();
+  } else if (!shared_row_set_ || shared_row_count_ > max_shard_count_ ||
+             write_size > kMaxSharedWriteBytes) {
+    shared_row_set_ = SharedRowSet{.id = get_random()()};
+  }
+}
+
 Task<ByteBuffer> CounterSet::encode_totals(CounterWriter writer, TimestampBounds bounds) {
   std::vector<Bytes> parts(other_changes_.begin(), other_changes_.end());
   ByteBuffer other_changes;
@@ -226,47 +400,44 @@ Task<ByteBuffer> CounterSet::encode_totals(CounterWriter writer, TimestampBounds
     merge_partitions(parts, other_changes);
     co_await add_version(other_changes);
   }
+  co_await resolve_row_set_ids(bounds.min_continued_group);
   RowEncoder encoder;
   for (auto& [key, state] : counters_) {
-    const std::span<const Cell> cells = reconcile_cells(state.cells, state.tombstone);
-    if (state.is_sibling) {
-      if (const auto timestamp = select_timestamp(cells, writer, bounds.min_continued_group)) {
-        const Group group = collect_group(cells, writer, *timestamp);
-        if (group.current_shard) encoder.add_cell(key, *timestamp, *group.current_shard);
+    Shards shards;
+    for (const Cell& cell : state.cells) {
+      if (!is_counter_shard(cell)) continue;
+      const CounterShard shard = decode_counter_shard(cell);
+      if (shard.incarnation == writer.incarnation &&
+          std::ranges::binary_search(state.memberships, shard.row_set_id, {},
+                                     &Membership::row_set_id)) {
+        shards.emplace_back(shard, cell.liveness.timestamp);
       }
-      co_await yield_if_needed();
-      continue;
     }
-    const bool has_column_tombstone = !cells.empty() && cells[0].path.empty();
-    const Timestamp deletion_timestamp =
-        has_column_tombstone ? cells[0].liveness.timestamp : state.tombstone.timestamp;
-    const Timestamp timestamp =
-        select_timestamp(cells, writer, bounds.min_continued_group)
-            .value_or(std::max({state.timestamp, deletion_timestamp + 1, bounds.min_new_group}));
-    Group group = collect_group(cells, writer, timestamp);
-    if (!group.current_shard) group.current_shard = create_shard(group, writer);
-    ++group.current_shard->version;
-    group.current_shard->total += state.delta;
-    encoder.add_cell(key, timestamp, *group.current_shard);
-    needs_fold_ |= fold_group(group).has_value();
+    if (state.timestamp) update_shards(state, writer, bounds, shards);
+    for (const auto& [shard, timestamp] : shards) encoder.add_cell(key, timestamp, shard);
     co_await yield_if_needed();
   }
-  ByteBuffer totals = encoder.finish_partition();
-  if (parts.empty()) co_return totals;
-  ByteBuffer merged;
-  merge_partitions(std::array{other_changes.view(), totals.view()}, merged);
-  co_return merged;
+  ByteBuffer partition = encoder.finish_partition();
+  if (!parts.empty()) partition = merge_two_partitions(other_changes, partition);
+  update_shared_row_set(partition.size());
+  co_return partition;
 }
 
-// All replicas have the current shard, so every later incarnation gets a higher generation. The
-// shards below it are therefore from earlier ones, which acknowledge no further increment.
+// All replicas have a shard of `writer` at the limit, so every later incarnation gets a higher
+// generation. The shards below it therefore acknowledge no further increment.
 Task<ByteBuffer> CounterSet::encode_fold(CounterWriter writer) {
   RowEncoder encoder;
   for (auto& [key, state] : counters_) {
-    const std::span<const Cell> cells = reconcile_cells(state.cells, state.tombstone);
-    if (const auto timestamp = select_timestamp(cells, writer, kMissingTimestamp)) {
-      const std::optional<CounterBase> base = fold_group(collect_group(cells, writer, *timestamp));
-      if (base) encoder.add_cell(key, *timestamp, *base);
+    const auto [timestamp, generation] = *state.fold_limit;
+    const Group group =
+        collect_group(reconcile_cells(state.cells, state.tombstone), writer, timestamp);
+    if (count_own_shards(group, writer, generation) > 0 &&
+        group.shards.front().generation < generation) {
+      CounterBase base{group.base.group_id, generation, group.base.total};
+      for (const CounterShard& shard : group.shards) {
+        if (shard.generation < generation) base.total += shard.total;
+      }
+      encoder.add_cell(key, timestamp, base);
     }
     co_await yield_if_needed();
   }

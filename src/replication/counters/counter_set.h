@@ -6,8 +6,10 @@
 #include <map>
 #include <optional>
 
+#include "model/counter_cells.h"
 #include "model/partition_format.h"
 #include "model/schema.h"
+#include "replication/counters/shared_row_sets.h"
 #include "runtime/task.h"
 
 namespace widecore::replication {
@@ -23,15 +25,19 @@ struct CounterWriter {
 
 // Some counters of one partition, with their stored cells and the deltas to add. It computes the
 // mutations of an increment and of a fold, without I/O. All tasks only yield.
+//
+// A total includes earlier statements, which a replica may have missed. So a shard counts only the
+// statements of one row set, and a mutation that changes it has all shards of that row set.
 class CounterSet {
  public:
-  // `partition` has deltas, and possibly deletions. It must outlive this object.
+  // `shared_row_set` is from take_shared_row_set() of the partition's previous round.
+  explicit CounterSet(std::optional<SharedRowSet> shared_row_set = std::nullopt)
+      : shared_row_set_(std::move(shared_row_set)) {}
+
+  // `partition` is one statement or batch. It has deltas, and possibly deletions.
   Task<> add_deltas(Bytes partition);
-  // Adds the other counters of the rows that have deltas. A total includes earlier increments, and
-  // must not bring a replica one statement's increment of a row without its others.
-  Task<> add_sibling_counters(const TableSchema& table);
-  // Returns a set of the counters that have deltas, without cells or deltas.
-  Task<CounterSet> copy_keys() const;
+  // Adds the counters without a delta that belong to the row sets. Call it after add_deltas().
+  Task<> complete_row_sets(const TableSchema& table);
 
   bool is_empty() const { return counters_.empty(); }
   // Returns the Slice::ranges of the counters' rows.
@@ -46,34 +52,62 @@ class CounterSet {
   // Returns a partition with the deletions, and with the new totals of the shards of `writer`. The
   // stored data must include the last version of each of those that any replica can have.
   Task<ByteBuffer> encode_totals(CounterWriter writer, TimestampBounds bounds);
+  // Returns the row set for the next round. Call it only after the write has succeeded.
+  std::optional<SharedRowSet> take_shared_row_set() { return std::move(shared_row_set_); }
   // Whether encode_totals() has met shards that encode_fold() would replace.
   bool needs_fold() const { return needs_fold_; }
+  // Returns a set of the counters that have such shards, without cells or deltas.
+  Task<CounterSet> copy_foldable_counters() const;
 
-  // Returns a partition that moves the totals of the earlier incarnations of `writer` into its
-  // bases. All replicas must have the stored data, and it must include all that any had.
+  // For a result of copy_foldable_counters(). Returns a partition that moves the totals of earlier
+  // generations into the bases of `writer`. All replicas must have the stored data, and it must
+  // include all that any had.
   Task<ByteBuffer> encode_fold(CounterWriter writer);
 
  private:
   // The position is empty for a static column.
   using Key = std::pair<std::string, ColumnId>;
-  struct State {
-    bool is_sibling = false;  // It has no delta.
-    uint64_t delta = 0;
-    // The earliest of the deltas' timestamps.
-    Timestamp timestamp = std::numeric_limits<Timestamp>::max();
-    Tombstone tombstone;  // Of the partition, a range or the row.
-    absl::InlinedVector<Cell, 4> cells;
+  // A counter's part in one row set.
+  struct Membership {
+    uint64_t row_set_id = 0;
+    std::optional<uint64_t> delta;
   };
+  // The shards of the group of `timestamp` below `generation` get no further increment.
+  struct FoldLimit {
+    Timestamp timestamp = kMissingTimestamp;
+    uint64_t generation = 0;
+  };
+  struct State {
+    absl::InlinedVector<Membership, 1> memberships;
+    // The earliest of the deltas' timestamps, if there are any.
+    std::optional<Timestamp> timestamp;
+    Tombstone tombstone;  // Of the partition, a range or the row. Later also that of the column.
+    absl::InlinedVector<Cell, 4> cells;
+    std::optional<FoldLimit> fold_limit;
+  };
+  using Shards = absl::InlinedVector<std::pair<CounterShard, Timestamp>, 2>;
   class RowEncoder;
 
-  // Returns whether all of `cells` are deltas.
-  bool add_row_deltas(Bytes position, CellCursor cells);
   Task<> add_version(Bytes partition);
+  // Reconciles the cells, and replaces each row set id by the one that its shards have.
+  Task<> resolve_row_set_ids(Timestamp min_continued_group);
+  // Adds the deltas of `state` to `shards`, which are sorted and remain so.
+  void update_shards(State& state, const CounterWriter& writer, TimestampBounds bounds,
+                     Shards& shards);
+  void update_shared_row_set(size_t write_size);
 
   std::map<Key, State> counters_;
   std::deque<ByteBuffer> stored_partitions_;
   std::vector<ByteBuffer> other_changes_;  // The parts of the requests that are not deltas.
+  Timestamp partition_deletion_timestamp_ = kMissingTimestamp;
   bool needs_fold_ = false;
+
+  std::optional<SharedRowSet> shared_row_set_;
+  // Whether a statement has joined `shared_row_set_`, or would have joined one.
+  bool has_shareable_statement_ = false;
+  size_t shared_row_count_ = 0;
+  size_t max_shard_count_ = 0;        // Of the groups that get deltas.
+  size_t max_grown_shard_count_ = 0;  // Of those that get a new shard.
 };
 
 }  // namespace widecore::replication

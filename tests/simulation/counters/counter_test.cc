@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include "client/result_set.h"
@@ -15,6 +16,13 @@ namespace widecore::simulation {
 namespace {
 
 using enum ConsistencyLevel;
+using testing::ElementsAre;
+
+size_t count_cells(CellCursor cursor) {
+  size_t cell_count = 0;
+  for (Cell cell; cursor.read_next(cell);) ++cell_count;
+  return cell_count;
+}
 
 // One counter on three nodes of one core.
 class CounterTest : public testing::Test {
@@ -92,11 +100,8 @@ class CounterTest : public testing::Test {
       const ReadCommand command{.key = {table->table_id, compute_token("k"), "k"}};
       ReadResult result;
       EXPECT_TRUE(co_await services.store->read_partition(command, result));
-      CellCursor cursor =
-          EntryCursor(parse_partition(result.partition).entries).get_row().get_cells();
-      size_t cell_count = 0;
-      for (Cell cell; cursor.read_next(cell);) ++cell_count;
-      co_return cell_count;
+      co_return count_cells(
+          EntryCursor(parse_partition(result.partition).entries).get_row().get_cells());
     });
   }
 
@@ -212,31 +217,31 @@ TEST_F(CounterTest, NodeWithAFullDiskLetsAnotherReplicaLead) {
             2);
 }
 
-// Only the disk of node 0 has the first statement, and its replay cannot read that.
-class MissedIncrementTest : public CounterTest {
+// Counters with a clustering key and a static column.
+class CounterBatchTest : public CounterTest {
  protected:
-  // Returns the counters of the partition after `missed`, a later increment, and the loss of node
-  // 0.
-  std::vector<std::optional<int64_t>> read_after_missed_statement(std::string_view missed) {
-    EXPECT_OK(execute_query(
-        0, "CREATE TABLE ks.r (k int, c int, a counter, b counter, PRIMARY KEY (k, c))"));
+  static constexpr std::nullopt_t kNull = std::nullopt;
+
+  void SetUp() override {
+    CounterTest::SetUp();
+    ASSERT_OK(execute_query(0,
+                            "CREATE TABLE ks.r (k int, c int, s counter STATIC, a counter, b "
+                            "counter, PRIMARY KEY (k, c))"));
     simulation.run_for(5s);
-    SimulatedMachine& leader = cluster.get_machine(0);
-    cluster.isolate_node(0);
-    for (const size_t node : {1, 2})
-      simulation.reset_connections(leader, cluster.get_machine(node));
-    EXPECT_OK(execute_query(0, missed, one));
-    leader.get_disk().get_options().read_error_probability = 1;
-    simulation.run_for(20s);
-    cluster.end_isolations();
-    simulation.heal_network();
-    simulation.run_for(3s);
-    EXPECT_OK(execute_query(0, "UPDATE ks.r SET a += 1 WHERE k = 0 AND c = 0", one));
-    simulation.run_for(10ms);
-    leader.cut_power();
+  }
+
+  static std::string make_update(std::string_view assignments, int row) {
+    return fmt::format("UPDATE ks.r SET {} WHERE k = 0 AND c = {};", assignments, row);
+  }
+  static std::string make_batch(std::initializer_list<std::string> statements) {
+    return fmt::format("BEGIN COUNTER BATCH {} APPLY BATCH", fmt::join(statements, " "));
+  }
+  // Returns the values of all rows.
+  std::vector<std::optional<int64_t>> read_columns(size_t node, std::string_view columns,
+                                                   ConsistencyLevel consistency = quorum) {
+    const std::string text = fmt::format("SELECT {} FROM ks.r WHERE k = 0", columns);
     const client::ResultSet rows =
-        client::ResultSet::decode(execute_query(1, "SELECT a, b FROM ks.r WHERE k = 0").value())
-            .value();
+        client::ResultSet::decode(execute_query(node, text, consistency).value()).value();
     std::vector<std::optional<int64_t>> totals;
     for (size_t index = 0; index < rows.get_row_count(); ++index) {
       for (const client::Value& value : rows.get_row(index))
@@ -244,18 +249,163 @@ class MissedIncrementTest : public CounterTest {
     }
     return totals;
   }
+  size_t count_static_cells(size_t node) {
+    return simulation.run_task(cluster.get_machine(node), [&]() -> Task<size_t> {
+      const server::CoreServices& services = cluster.get_first_core(node);
+      const auto table = services.cluster->get_metadata()->get_schema().find_table("ks", "r");
+      const std::string key(sizeof(int32_t), '\0');
+      const ReadCommand command{.key = {table->table_id, compute_token(key), key}};
+      ReadResult result;
+      EXPECT_TRUE(co_await services.store->read_partition(command, result));
+      co_return count_cells(CellCursor(parse_partition(result.partition).header.static_cells));
+    });
+  }
+};
+
+TEST_F(CounterBatchTest, StaticCounterStaysSmallThroughAnOutage) {
+  int row_count = 0;
+  const auto add_rows = [&](int count) {
+    for (; count > 0; --count) {
+      ASSERT_OK(execute_query(0, make_update("s += 1, a += 1", row_count++)));
+    }
+    simulation.run_for(1s);
+  };
+  add_rows(200);
+  EXPECT_LE(count_static_cells(1), 10);
+  cluster.get_machine(2).kill_process();
+  add_rows(800);
+  EXPECT_LE(count_static_cells(1), 45);
+  cluster.start_node(2);
+  wait_for_all_nodes();
+  add_rows(1);
+  add_rows(1);
+  EXPECT_EQ(count_static_cells(2), 2);
+  EXPECT_THAT(read_columns(2, "max(s), sum(a)", one), ElementsAre(row_count, row_count));
+}
+
+// The only copy of a statement is in a stalled log while its leader restarts and folds one row.
+TEST_F(CounterBatchTest, FoldDoesNotSplitAStatementThatSyncsLate) {
+  const auto make_statement = [](std::string_view timeout, int delta) {
+    return fmt::format("UPDATE ks.r USING TIMEOUT {} SET a += {} WHERE k = 0 AND c IN (0, 1)",
+                       timeout, delta);
+  };
+  ASSERT_OK(execute_query(0, make_statement("1s", 1), all));
+  simulation.run_for(5s);
+  SimulatedDisk& leader_disk = cluster.get_machine(0).get_disk();
+  const SimulatedDisk::Snapshot snapshot = leader_disk.take_snapshot();
+  DiskOptions& peer_disk = cluster.get_machine(2).get_disk().get_options();
+  const DiskOptions original = peer_disk;
+  peer_disk.min_latency = peer_disk.max_latency = 30s;
+  cluster.isolate_node(1);
+  simulation.reset_connections(cluster.get_machine(0), cluster.get_machine(1));
+  const DiskOptions leader_options = leader_disk.get_options();
+  leader_disk.get_options().min_latency = leader_disk.get_options().max_latency = 1s;
+  ASSERT_FALSE(execute_query(0, make_statement("20ms", 100), one));
+  peer_disk = original;
+  cluster.get_machine(0).kill_process();
+  leader_disk.get_options() = leader_options;
+  leader_disk.restore_snapshot(snapshot);  // It lacks only the unsynced write.
+  simulation.reset_connections(cluster.get_machine(0), cluster.get_machine(1));
+  cluster.end_isolations();
+  cluster.start_node(0);
+  simulation.run_for(29500ms);
+  ASSERT_OK(execute_query(0, make_update("a += 10", 0), one));
+  wait_for_all_nodes();
+  EXPECT_EQ(cluster.read_metric(0, "widecore_counter_folds_total"), 1);
+  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(111, 101));
+}
+
+// Each counter has the timestamp of its first increment.
+TEST_F(CounterBatchTest, DelayedDeletionRemovesOnlyTheOlderCountersOfABatch) {
+  ASSERT_OK(execute_query(0, make_update("a += 1", 0)));
+  simulation.run_for(2s);
+  ASSERT_OK(execute_query(0, make_batch({make_update("a += 10", 0), make_update("a += 10", 1)})));
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.r WHERE k = 0", quorum, -1s));
+  EXPECT_THAT(read_columns(2, "CAST(c AS bigint), a"), ElementsAre(1, 10));
+}
+
+// A statement's only copy is in a disk image, which returns after a fold on a replacement disk.
+TEST_F(CounterBatchTest, KnownIssueDiskImageFromBeforeAFoldBringsAPartOfABatch) {
+  const auto make_statement = [](std::string_view assignment) {
+    return make_batch({make_update(assignment, 0), make_update(assignment, 1)});
+  };
+  SimulatedMachine& leader = cluster.get_machine(0);
+  ASSERT_OK(execute_query(0, make_statement("a += 1"), all));
+  cluster.isolate_node(0);
+  for (const size_t node : {1, 2}) simulation.reset_connections(leader, cluster.get_machine(node));
+  ASSERT_OK(execute_query(0, make_statement("a += 100"), one));
+  leader.cut_power();
+  const SimulatedDisk::Snapshot image = leader.get_disk().take_snapshot();
+  leader.get_disk().wipe_contents();
+  cluster.end_isolations();
+  cluster.start_node(0);
+  wait_for_all_nodes();
+  ASSERT_OK(execute_query(0, make_update("a += 10", 0)));
+  simulation.run_for(1s);
+  leader.cut_power();
+  leader.get_disk().restore_snapshot(image);
+  cluster.start_node(0);
+  wait_for_all_nodes();
+  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(11, 101));
+}
+
+class MissedIncrementTest : public CounterBatchTest {
+ protected:
+  // Only the disk of node 0 gets `missed`, and its replay cannot read that. The other nodes get
+  // `later`, and then node 0 is lost.
+  void miss_statements(std::initializer_list<std::string> missed, std::string_view later) {
+    SimulatedMachine& leader = cluster.get_machine(0);
+    cluster.isolate_node(0);
+    for (const size_t node : {1, 2})
+      simulation.reset_connections(leader, cluster.get_machine(node));
+    for (const std::string& statement : missed) EXPECT_OK(execute_query(0, statement, one));
+    leader.get_disk().get_options().read_error_probability = 1;
+    simulation.run_for(20s);
+    cluster.end_isolations();
+    simulation.heal_network();
+    simulation.run_for(3s);
+    EXPECT_OK(execute_query(0, later, one));
+    simulation.run_for(10ms);
+    leader.cut_power();
+  }
+
+  const std::string increment = make_update("a += 1", 0);
 };
 
 TEST_F(MissedIncrementTest, LaterIncrementBringsTheWholeRow) {
-  EXPECT_THAT(read_after_missed_statement("UPDATE ks.r SET a += 10, b += 10 WHERE k = 0 AND c = 0"),
-              testing::ElementsAre(11, 10));
+  miss_statements({make_update("a += 10, b += 10", 0)}, increment);
+  EXPECT_THAT(read_columns(1, "a, b"), ElementsAre(11, 10));
 }
 
-TEST_F(MissedIncrementTest, LaterIncrementBringsNoOtherRowOfABatch) {
-  EXPECT_THAT(read_after_missed_statement(
-                  "BEGIN COUNTER BATCH UPDATE ks.r SET a += 10 WHERE k = 0 AND c = 0; "
-                  "UPDATE ks.r SET a += 10 WHERE k = 0 AND c = 1; APPLY BATCH"),
-              testing::ElementsAre(11, std::nullopt));
+TEST_F(MissedIncrementTest, LaterIncrementBringsNoPartOfABatch) {
+  miss_statements({make_batch({make_update("a += 10", 0), make_update("a += 10", 1)})}, increment);
+  EXPECT_THAT(read_columns(1, "a"), ElementsAre(1));
+}
+
+TEST_F(MissedIncrementTest, LaterBatchOfTheSameRowsBringsTheWholeBatch) {
+  miss_statements({make_batch({make_update("a += 10", 0), make_update("b += 10", 1)})},
+                  make_batch({increment, make_update("a += 1", 1)}));
+  EXPECT_THAT(read_columns(1, "a, b"), ElementsAre(11, kNull, 1, 10));
+}
+
+TEST_F(MissedIncrementTest, LaterStatementBringsNoStaticCounterWithoutItsRow) {
+  miss_statements({make_update("s += 10, a += 10", 1)}, make_update("s += 1, a += 1", 0));
+  EXPECT_THAT(read_columns(1, "s, a"), ElementsAre(1, 1));
+}
+
+TEST_F(MissedIncrementTest, LaterIncrementBringsNoBatchWithoutItsDeletion) {
+  ASSERT_OK(execute_query(0, make_update("a += 100", 1), all));
+  miss_statements(
+      {make_batch({make_update("a += 10", 0), "DELETE FROM ks.r WHERE k = 0 AND c = 1;"})},
+      increment);
+  EXPECT_THAT(read_columns(1, "a"), ElementsAre(1, 100));
+}
+
+TEST_F(MissedIncrementTest, LaterIncrementBringsNoStatementWithoutItsDeletedColumn) {
+  ASSERT_OK(execute_query(0, make_update("a += 100, b += 100", 0), all));
+  miss_statements({make_update("a += 10, b += 10", 0), "DELETE b FROM ks.r WHERE k = 0 AND c = 0"},
+                  increment);
+  EXPECT_THAT(read_columns(1, "a, b"), ElementsAre(101, 100));
 }
 
 TEST_F(CounterTest, IncrementThatNoLeaderCanReadIsAReplicaFailure) {

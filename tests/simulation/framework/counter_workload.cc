@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/logging.h"
 #include "client/result_set.h"
@@ -18,7 +19,7 @@ namespace {
 
 constexpr std::string_view kCounterTable = "counters";
 constexpr size_t kDigitCount = 31;
-constexpr int kActiveRowCount = 3;
+constexpr int kActiveRowCount = 4;
 constexpr int kRequestsPerBurst = 12;
 constexpr int kRequestsPerStep = 4;
 constexpr Duration kPollInterval = 5ms;
@@ -26,6 +27,10 @@ constexpr double kIdleRequestProbability = 0.01;
 
 // The deltas descend, so that of two totals with one version, the one with the earlier delta wins.
 uint64_t get_delta(size_t index) { return uint64_t{1} << 2 * (kDigitCount - 1 - index); }
+
+uint64_t get_digit(uint64_t value, size_t index) { return value / get_delta(index) % 4; }
+
+int draw_partition() { return draw_element(get_random(), {0, 0, 0, 1, 2}); }
 
 }  // namespace
 
@@ -84,8 +89,7 @@ CounterWorkload::Request& CounterWorkload::add_request() {
       get_simulation_time());
 }
 
-std::string CounterWorkload::add_increment(Request& request) {
-  const int partition = draw_element(get_random(), {0, 0, 0, 1, 2});
+std::string CounterWorkload::add_increment(Request& request, int partition) {
   auto& rows = partitions_[partition].increments;
   size_t row = 0;
   for (uint64_t skip_count = get_random().draw_below(kActiveRowCount);; ++row) {
@@ -99,8 +103,7 @@ std::string CounterWorkload::add_increment(Request& request) {
       kCounterTable, get_random().draw_bool(0.5) ? "+ " : "- -", delta, partition, row);
 }
 
-std::string CounterWorkload::add_deletion(const Request& request) {
-  const int partition = draw_element(get_random(), {0, 1, 1});
+std::string CounterWorkload::add_deletion(const Request& request, int partition) {
   const int row_count = static_cast<int>(partitions_[partition].increments.size());
   const int row = std::max<int>(0, row_count - 1 - get_random().draw_below(kActiveRowCount));
   Deletion deletion{row, row, &request};
@@ -122,19 +125,26 @@ Task<> CounterWorkload::run_request(size_t node, Duration delay) {
   co_await sleep_for(delay);
   Random& random = get_random();
   if (random.draw_bool(0.3)) {
-    co_await run_read(node, draw_element(random, {0, 0, 0, 1, 2}),
-                      draw_element(random, {ConsistencyLevel::one, ConsistencyLevel::quorum,
-                                            ConsistencyLevel::quorum, ConsistencyLevel::quorum}));
+    co_await run_read(node, draw_partition(),
+                      draw_element(random, {ConsistencyLevel::one, ConsistencyLevel::one,
+                                            ConsistencyLevel::quorum, ConsistencyLevel::quorum,
+                                            ConsistencyLevel::quorum}));
     co_return;
   }
   Request& request = add_request();
-  const auto add_statement = [&] {
-    return random.draw_bool(settings_.delete_fraction / 8) ? add_deletion(request)
-                                                           : add_increment(request);
+  // Partition 2 has no deletions.
+  const auto add_statement = [&](int partition) {
+    const double weight = std::array{0.07, 0.4, 0.0}[partition];
+    return random.draw_bool(settings_.delete_fraction * weight) ? add_deletion(request, partition)
+                                                                : add_increment(request, partition);
   };
-  std::string text = add_statement();
-  if (random.draw_bool(0.2)) {
-    text = fmt::format("BEGIN COUNTER BATCH {}; {} APPLY BATCH", text, add_statement());
+  const int partition = draw_partition();
+  std::string text = add_statement(partition);
+  if (random.draw_bool(0.4)) {
+    for (int count = draw_element(random, {1, 1, 2}); count > 0; --count) {
+      text += "; " + add_statement(random.draw_bool(0.7) ? partition : draw_partition());
+    }
+    text = fmt::format("BEGIN COUNTER BATCH {} APPLY BATCH", text);
   }
   co_await run_write(node, request, std::move(text));
 }
@@ -198,6 +208,7 @@ Task<bool> CounterWorkload::run_read(size_t node, int partition, ConsistencyLeve
   for (size_t row = 0; row < values.size(); ++row) {
     record_verdict(check_counter(partition, static_cast<int>(row), values[row], read));
   }
+  record_verdict(check_atomicity(partition, values, read));
   co_return true;
 }
 
@@ -218,19 +229,17 @@ Result<> CounterWorkload::check_counter(int partition, int row, uint64_t value,
   }
   for (size_t digit = 0; digit < increments.size(); ++digit) {
     Request& increment = *increments[digit];
-    const uint64_t count = value / get_delta(digit) % 4;
+    const uint64_t count = get_digit(value, digit);
     increment.is_visible |= count != 0;
     if (count > 1) return report_violation(digit, "counts more than once");
     if (count == 1 && increment.is_rejected) return report_violation(digit, "was rejected");
     if (read.consistency == ConsistencyLevel::one) continue;
     bool may_be_deleted = false;
-    for (const auto& [first_row, last_row, deletion] : partitions_[partition].deletions) {
-      if (row < first_row || row > last_row || deletion->is_rejected) continue;
-      may_be_deleted |= !deletion->precedes_at_quorum(increment.start_time);
-      // Timestamps decide, so this holds only if the clocks cannot have reversed the order.
-      if (count == 1 && deletion->precedes_at_quorum(read.start_time) &&
-          !settings_.has_fault(FaultKind::clock_step) &&
-          increment.acknowledgement_time < deletion->start_time - 2 * settings_.max_clock_skew) {
+    for (const Deletion& deletion : partitions_[partition].deletions) {
+      if (!deletion.may_affect_row(row)) continue;
+      may_be_deleted |= !deletion.request->precedes_at_quorum(increment.start_time);
+      if (count == 1 && deletion.request->precedes_at_quorum(read.start_time) &&
+          is_covered_by(increment, *deletion.request)) {
         return report_violation(digit, "was deleted");
       }
     }
@@ -241,11 +250,56 @@ Result<> CounterWorkload::check_counter(int partition, int row, uint64_t value,
   return {};
 }
 
+// Timestamps decide, so this holds only if the clocks cannot have reversed the order.
+bool CounterWorkload::is_covered_by(const Request& increment, const Request& deletion) const {
+  return !settings_.has_fault(FaultKind::clock_step) &&
+         increment.acknowledgement_time < deletion.start_time - 2 * settings_.max_clock_skew;
+}
+
+Result<> CounterWorkload::check_atomicity(int partition, std::span<const uint64_t> values,
+                                          const Request& read) const {
+  const auto& [increments, deletions] = partitions_[partition];
+  std::map<const Request*, size_t> visible_rows;
+  for (size_t row = 0; row < values.size(); ++row) {
+    for (size_t digit = 0; digit < increments[row].size(); ++digit) {
+      if (get_digit(values[row], digit) != 0) visible_rows[increments[row][digit]] = row;
+    }
+  }
+  for (int row = 0; std::cmp_less(row, values.size()); ++row) {
+    for (size_t digit = 0; digit < increments[row].size(); ++digit) {
+      const Request& increment = *increments[row][digit];
+      const bool is_visible = get_digit(values[row], digit) != 0;
+      const auto report_violation = [&](const Request& batch, std::string_view missing_change) {
+        return make_error(ErrorCode::internal,
+                          "a read at {} at {:.6f} shows the batch of {:.6f} in counter {} of "
+                          "partition {}, but not {} by {} of counter {}",
+                          get_consistency_level_name(read.consistency), to_seconds(read.start_time),
+                          to_seconds(batch.start_time), visible_rows.at(&batch), partition,
+                          missing_change, get_delta(digit), row);
+      };
+      bool may_be_deleted = false;
+      for (const Deletion& deletion : deletions) {
+        if (!deletion.may_affect_row(row)) continue;
+        const Request& request = *deletion.request;
+        may_be_deleted |= increment.consistency == ConsistencyLevel::one ||
+                          !request.precedes_at_quorum(increment.start_time);
+        if (is_visible && visible_rows.contains(&request) && is_covered_by(increment, request)) {
+          return report_violation(request, "its deletion of the increment");
+        }
+      }
+      if (!is_visible && !may_be_deleted && visible_rows.contains(&increment)) {
+        return report_violation(increment, "its increment");
+      }
+    }
+  }
+  return {};
+}
+
 Task<bool> CounterWorkload::access_all_counters() {
   bool has_succeeded = true;
   for (const size_t node : cluster_.list_active_nodes()) {
     Request& request = add_request();
-    has_succeeded &= co_await run_write(node, request, add_increment(request));
+    has_succeeded &= co_await run_write(node, request, add_increment(request, draw_partition()));
   }
   for (int partition = 0; partition < kPartitionCount; ++partition) {
     has_succeeded &= co_await run_read(draw_node(), partition, ConsistencyLevel::all);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <span>
 #include <vector>
 
 #include "model/consistency_level.h"
@@ -12,7 +13,8 @@ namespace widecore::simulation {
 
 // Increments, deletes and reads counters through single nodes. Each increment of a counter adds
 // another power of 4, so each digit of its value in base 4 tells how often one increment has
-// counted. Ownership: core 0 of the client machine, except for the start_ and get_ functions.
+// counted. A read at any level must show a batch on one partition as a whole or not at all.
+// Ownership: core 0 of the client machine, except for the start_ and get_ functions.
 class CounterWorkload {
  public:
   CounterWorkload(SimulatedCluster& cluster, const Settings& settings)
@@ -49,6 +51,10 @@ class CounterWorkload {
     int first_row = 0;
     int last_row = 0;
     const Request* request = nullptr;
+
+    bool may_affect_row(int row) const {
+      return first_row <= row && row <= last_row && !request->is_rejected;
+    }
   };
   struct Partition {
     // By row and by the index of the digit.
@@ -58,14 +64,19 @@ class CounterWorkload {
 
   size_t draw_node() const;
   Request& add_request();
-  std::string add_increment(Request& request);
-  std::string add_deletion(const Request& request);
+  std::string add_increment(Request& request, int partition);
+  std::string add_deletion(const Request& request, int partition);
   Task<> monitor_nodes();
   Task<> run_request(size_t node, Duration delay);
   Task<DirectReply> send_query(size_t node, std::string text, ConsistencyLevel consistency);
   Task<bool> run_write(size_t node, Request& request, std::string text);
   Task<bool> run_read(size_t node, int partition, ConsistencyLevel consistency);
   Result<> check_counter(int partition, int row, uint64_t value, const Request& read);
+  // `values` are those of all rows of `partition`, from one read.
+  Result<> check_atomicity(int partition, std::span<const uint64_t> values,
+                           const Request& read) const;
+  // Whether the timestamps of the two are known to be in this order.
+  bool is_covered_by(const Request& increment, const Request& deletion) const;
   void record_verdict(const Result<>& verdict);
 
   SimulatedCluster& cluster_;
