@@ -48,13 +48,59 @@ and a switch without a warm-up differed little.
 The fault kind `alias_refresh` repeats a failed step in a later round. So 1,500 seeds once passed with a miscompiled object file, with which no `CREATE ALIAS` committed.
 A seed now finishes its refresh after the faults, and fails if it cannot.
 
-## An open wrong answer
+## Late writes
 
-A check on real processes found that a write below a deletion from before `ALSO WRITE` is hidden in the old table, and visible in the added one. No seed sends such a write.
-Every fix needs the time at which the table was added, which the schema does not record.
+A check on real processes found that a write below a deletion from before `ALSO WRITE` was hidden in the old table, and visible in the added one. No seed sent such a write.
+It had two siblings, because a load backdates its rows: a late value replaced a newer one, and a late deletion removed a newer one, which is a loss.
+
+### What a late write does
 
 | Option | Verdict |
 |---|---|
-| Refuse writes through the alias that are dated before that time | Writes in flight would fail at every refresh, and no backfill could use the alias |
-| Send them only to the old table | The batch job may already have read its input, so the switch would lose them |
-| Read the old table's covering deletions for such a write, and store them with it. Refuse it once that table is dropped | It looks right, and is not built |
+| Refuse it | Writes in flight would fail at every refresh, and no backfill could use the alias. It is what remains once the old table is gone |
+| Send it only to the old table | The batch job may already have read its input, so the switch would lose it |
+| Store the old table's covering deletions with it | The first design, and wrong. A partition tombstone is above the load's timestamp, so it would delete the loaded rows that were written again after it. It also leaves both siblings |
+| Omit the parts that the old table hides | A late range deletion hides some loaded rows and must spare others. And if the hiding write has failed, the added table would get neither |
+| Copy the whole partition from the write's timestamp on | Correct and short, but a backfill of a wide partition is quadratic, and rows that the job has dropped return |
+| Copy what competes with the write, and narrow the tombstones to its rows | Chosen |
+
+### Which writes are late
+
+| Option | Verdict |
+|---|---|
+| Those dated before the `ALTER ALIAS` | The first design, and wrong twice. A client may date a deletion up to 72 hours ahead, and stale coordinators acknowledge writes without the new table after the statement has its time |
+| The same plus a margin | Every write reads during the margin, and any margin below 72 hours is incomplete |
+| All, while there are two tables | Doubles the cost of a write during the load, and gives no rule for afterwards |
+| Those up to the greatest timestamp in the old table, measured after the barrier | Chosen. It needs no clock. Memtables and the SSTable writer already visited every item for the least timestamp |
+
+The first measurement required each node to serve reads of the whole ring. After a topology change no node does, so 10 seeds of the first sweeps could never remove their old table.
+It now asks only for the node's own ranges.
+
+### The overlap of two definitions
+
+The design review found a fourth form, which needs no backdating. A node with the new definition inserts a row into both tables, and a node with the old one then deletes it
+from the old table alone, which it may acknowledge until the barrier has passed. A read of the old table does not help, because the deletion comes later. So the added table is blocked
+until the barrier, like a redefined table. Nobody reads it yet, so only writes wait. `LateWriteTest.WaitsUntilNoWriteCanMissTheAddedTable` shows the row without the wait.
+
+### Costs
+
+A write with the present time does one more comparison and no read (`LateWriteTest.OnlyALateWriteReads`). A late write adds one uncached quorum read.
+The table has the `dev` build on three nodes of a machine with a load average of 60 to 75, five statements for each run, and one client that writes without a pause.
+
+| `ALTER ALIAS ... ALSO WRITE`, in ms | Before | After, first run | After, second run |
+|---|---|---|---|
+| The statement | 66 to 98 | 561 to 1,071 | 55 to 170 |
+| The slowest write | 14 to 23 | 67 to 276 | 8 to 16 |
+| The statement beside a dead node | 134 to 177 | 249 to 875 | 113 to 155 |
+| The slowest write beside a dead node | 12 to 29 | 54 to 182 | 43 to 60 |
+
+The two runs had the same binary, so the machine decides more than the change. Beside a dead node, the barrier waits 30 ms for leases to expire, and writes now wait with it.
+If a quorum of a range fails within that window, all writes through the alias fail until it returns, and not only those of that range.
+
+The fault test on real processes gave all its writes two constant timestamps, which an alias now refuses after its first refresh. It uses the clock instead, and also sends late writes.
+
+### What remains
+
+- A write that is dated at or below the load's timestamp, and that the job's input lacks, loses to the loaded row. Only the job knows what its input had, so the manual makes this its duty.
+- A write from before the addition that has reached no quorum, as at `ONE` on a node that then died, may be missed by the measurement or by the read. The job's input can miss it too.
+- `schema.cql` and `CREATE ALIAS` carry no bound for the read table. This is also the way out if a timestamp far in the future keeps the old table in the alias.

@@ -8,16 +8,6 @@
 namespace widecore::backup {
 namespace {
 
-Tombstone renew_tombstone(Tombstone tombstone, WallSeconds now) {
-  return tombstone ? Tombstone{tombstone.timestamp, now} : tombstone;
-}
-
-// The result is dead by every clock, and outranks no version that is live at `min_expiry`.
-Liveness raise_expiry(Liveness liveness, WallSeconds min_expiry) {
-  if (liveness.expiry == 0 || liveness.expiry >= min_expiry) return liveness;
-  return {liveness.timestamp, min_expiry, Liveness::kValueDropped};
-}
-
 // How the user types in a column may differ from those of the snapshot.
 struct UserTypeChanges {
   bool allows_new_fields = false;
@@ -93,9 +83,7 @@ ByteBuffer PartitionConverter::convert_partition(Bytes partition, WallSeconds no
     const auto target_id = target_ids_.find(cell.column_id);
     if (target_id == target_ids_.end()) return false;
     cell.column_id = target_id->second;
-    cell.liveness = cell.is_deleted ? Liveness{cell.liveness.timestamp, now}
-                                    : raise_expiry(cell.liveness, min_expiry);
-    if (cell.liveness.ttl_seconds == Liveness::kValueDropped) cell.value = {};
+    renew_cell(cell, now, min_expiry);
     return true;
   };
   return transform_partition(

@@ -90,8 +90,11 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
 
   publisher_.emplace(std::move(services_by_core), local_node_id);
   if (is_new_member) stored.pending_changes.reset();  // They do not belong to the fetched metadata.
-  const std::set<TableId> blocked_tables = stored.pending_changes.value_or(PendingSchemaChanges())
-                                               .list_blocked_tables(*stored.metadata->schema);
+  const std::set<TableId> blocked_tables =
+      stored.pending_changes
+          .value_or(PendingSchemaChanges::create_unexamined(
+              {stored.metadata->schema, stored.metadata->topology}))
+          .list_blocked_tables(*stored.metadata->schema);
   co_await publisher_->publish_metadata(*stored.metadata, blocked_tables);
   const bool is_incarnation_new = stored.is_incarnation_new;
   const bool is_metadata_outdated = stored.is_metadata_outdated;

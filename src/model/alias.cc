@@ -1,6 +1,7 @@
 #include "model/alias.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/legacy_keys.h"
 #include "model/partition_transform.h"
@@ -151,6 +152,18 @@ const TableSchema* find_alias_of_table(const KeyspaceSchema& keyspace,
   return nullptr;
 }
 
+std::ranges::minmax_result<Timestamp> find_missed_timestamps(const KeyspaceSchema& keyspace,
+                                                             const TableSchema& alias) {
+  return std::ranges::minmax(alias.target_tables |
+                             std::views::transform([&](const std::string& name) {
+                               return keyspace.tables.at(name)->max_missed_timestamp;
+                             }));
+}
+
+bool has_unmeasured_table(const KeyspaceSchema& keyspace, const TableSchema& alias) {
+  return find_missed_timestamps(keyspace, alias).max == kUnmeasuredTimestamp;
+}
+
 NameMap<std::shared_ptr<const TableSchema>> list_tables_and_aliases(
     const KeyspaceSchema& keyspace) {
   auto objects = keyspace.tables;
@@ -162,8 +175,8 @@ int32_t get_purge_grace_seconds(const TableSchema& table) {
   return table.is_loading ? INT32_MAX : table.options.gc_grace_seconds;
 }
 
-std::optional<ByteBuffer> convert_column_ids(const TableSchema& source, const TableSchema& target,
-                                             Bytes partition) {
+ConvertedPartition convert_column_ids(const TableSchema& source, const TableSchema& target,
+                                      Bytes partition) {
   bool has_all_columns = true;
   const auto convert_cell = [&](Cell& cell) {
     const ColumnSchema* source_column = find_column_by_id(source, cell.column_id);
@@ -176,8 +189,7 @@ std::optional<ByteBuffer> convert_column_ids(const TableSchema& source, const Ta
   ByteBuffer converted = transform_partition(
       parse_partition(partition), {convert_cell, [](Tombstone tombstone) { return tombstone; },
                                    [](Liveness marker) { return marker; }});
-  if (!has_all_columns) return std::nullopt;
-  return converted;
+  return {std::move(converted), has_all_columns};
 }
 
 bool have_equal_primary_keys(const TableSchema& left, const TableSchema& right) {

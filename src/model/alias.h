@@ -1,6 +1,7 @@
 #pragma once
 
-#include <optional>
+#include <algorithm>
+#include <limits>
 
 #include "model/schema.h"
 
@@ -11,6 +12,8 @@
 namespace widecore {
 
 inline constexpr size_t kMaxAliasTableCount = 4;
+// The TableSchema::max_missed_timestamp of an added table until its SetMissedTimestamp.
+inline constexpr Timestamp kUnmeasuredTimestamp = std::numeric_limits<Timestamp>::max();
 
 // Returns the definition of an alias of `keyspace` with the given TableSchema::target_tables.
 // Errors: invalid_argument: a table is absent, repeated or unsuitable, or differs from the first.
@@ -24,16 +27,26 @@ Result<> refresh_aliases(KeyspaceSchema& keyspace);
 
 // Returns the alias that writes the table `table_name`, or nullptr. A table has at most one.
 const TableSchema* find_alias_of_table(const KeyspaceSchema& keyspace, std::string_view table_name);
+// Returns the least and the greatest TableSchema::max_missed_timestamp of the tables of `alias`.
+// No table can order a write at or below the first against the earlier writes.
+std::ranges::minmax_result<Timestamp> find_missed_timestamps(const KeyspaceSchema& keyspace,
+                                                             const TableSchema& alias);
+// Whether a table of `alias` has kUnmeasuredTimestamp.
+bool has_unmeasured_table(const KeyspaceSchema& keyspace, const TableSchema& alias);
 // Returns all that clients see as tables, and the batch log.
 NameMap<std::shared_ptr<const TableSchema>> list_tables_and_aliases(const KeyspaceSchema& keyspace);
 
 // Returns gc_grace_seconds, or a value with which nothing is purged while `table` is loading.
 int32_t get_purge_grace_seconds(const TableSchema& table);
 
-// Returns `partition` of `source` with the column ids of `target`, or nothing if `target` lacks a
-// written column with the same name and type. The primary keys must be equal.
-std::optional<ByteBuffer> convert_column_ids(const TableSchema& source, const TableSchema& target,
-                                             Bytes partition);
+struct ConvertedPartition {
+  ByteBuffer partition;
+  bool has_all_columns = true;
+};
+// Returns `partition` of `source` with the column ids of `target`. It omits the columns that
+// `target` does not have with the same name and type. The primary keys must be equal.
+ConvertedPartition convert_column_ids(const TableSchema& source, const TableSchema& target,
+                                      Bytes partition);
 // Whether the primary key columns differ at most in their ids.
 bool have_equal_primary_keys(const TableSchema& left, const TableSchema& right);
 

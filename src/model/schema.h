@@ -91,9 +91,12 @@ struct TableSchema {
   uint64_t alias_change_count = 0;
   // Whether an alias writes this table and has not read it yet. It purges nothing meanwhile.
   bool is_loading = false;
+  // The table may lack those writes through its alias whose timestamps are at most this, because
+  // they preceded its addition. See kUnmeasuredTimestamp in model/alias.h.
+  Timestamp max_missed_timestamp = kMissingTimestamp;
   WIDECORE_FIELDS(keyspace, name, table_id, uuid, version, columns, partition_key_count,
                   clustering_count, static_count, next_column_id, options, legacy_key_stage,
-                  target_tables, alias_change_count, is_loading)
+                  target_tables, alias_change_count, is_loading, max_missed_timestamp)
 
   bool is_alias() const { return !target_tables.empty(); }
   std::span<const ColumnSchema> get_partition_key_columns() const {

@@ -169,10 +169,25 @@ class SchemaEditor {
   Result<void> apply_change(const DropAlias& change) {
     ASSIGN_OR_RETURN(const auto old_alias, open_alias(change.target));
     for (const std::string& name : old_alias->target_tables) {
-      record_alias_change(name, /*is_loading=*/false);
+      record_alias_change(name, AliasRole::removed);
     }
     keyspace_->aliases.erase(change.target.name);
     remove_grants(open_roles(), change.target.keyspace, change.target.name);
+    return {};
+  }
+
+  Result<void> apply_change(const SetMissedTimestamp& change) {
+    ASSIGN_OR_RETURN(const auto alias, open_alias(change.target));
+    if (alias->alias_change_count > change.change_count) {
+      return make_error(ErrorCode::conflict, "alias {}.{} has changed since schema change {}",
+                        alias->keyspace, alias->name, change.change_count);
+    }
+    for (const std::string& name : alias->target_tables) {
+      TableSchema table = *keyspace_->tables.at(name);
+      if (table.max_missed_timestamp != kUnmeasuredTimestamp) continue;
+      table.max_missed_timestamp = change.max_missed_timestamp;
+      store_table(std::move(table));
+    }
     return {};
   }
 
@@ -248,6 +263,9 @@ class SchemaEditor {
   Result<void> finish_change() { return keyspace_ ? refresh_aliases(*keyspace_) : Result<>(); }
 
  private:
+  // What a change of an alias makes of one of the tables that it names before or afterwards.
+  enum class AliasRole : uint8_t { read, added, still_written, removed };
+
   // Replaces the shared roles with a copy that may be changed.
   RoleMap& open_roles() {
     auto roles = std::make_shared<RoleMap>(*schema_.roles);
@@ -320,10 +338,12 @@ class SchemaEditor {
   }
 
   // Makes the replicas of the table refuse the requests that were planned with the old alias.
-  void record_alias_change(const std::string& table_name, bool is_loading) {
+  void record_alias_change(const std::string& table_name, AliasRole role) {
     TableSchema table = *keyspace_->tables.at(table_name);
     table.alias_change_count = schema_.change_count;
-    table.is_loading = is_loading;
+    if (role != AliasRole::still_written) table.is_loading = role == AliasRole::added;
+    if (role == AliasRole::added) table.max_missed_timestamp = kUnmeasuredTimestamp;
+    if (role == AliasRole::removed) table.max_missed_timestamp = kMissingTimestamp;
     store_table(std::move(table));
   }
 
@@ -349,13 +369,18 @@ class SchemaEditor {
     }
     for (const std::string& table_name : old_names) {
       if (std::ranges::count(names, table_name) != 0) continue;
-      record_alias_change(table_name, /*is_loading=*/false);
+      record_alias_change(table_name, AliasRole::removed);
     }
-    for (const std::string& table_name : names) {
+    record_alias_change(names[0], AliasRole::read);
+    for (const std::string& table_name : std::span(names).subspan(1)) {
       const bool is_added = std::ranges::count(old_names, table_name) == 0;
-      const bool is_loading =
-          table_name != names[0] && (is_added || keyspace_->tables.at(table_name)->is_loading);
-      record_alias_change(table_name, is_loading);
+      record_alias_change(table_name, is_added ? AliasRole::added : AliasRole::still_written);
+    }
+    if (find_missed_timestamps(*keyspace_, alias).min == kUnmeasuredTimestamp) {
+      return make_error(ErrorCode::unavailable,
+                        "alias {}.{} must keep an earlier table until a quorum of each range has "
+                        "reported its greatest timestamp; repeat the statement later",
+                        keyspace_->name, name);
     }
     keyspace_->aliases[name] = std::make_shared<TableSchema>(std::move(alias));
     return {};

@@ -134,11 +134,20 @@ struct DropAlias {
   WIDECORE_FIELDS(target)
 };
 
+// Replaces kUnmeasuredTimestamp in the tables of the alias `target`. Fails with `conflict` if the
+// alias has changed after the schema with `change_count`. Only nodes propose it.
+struct SetMissedTimestamp {
+  QualifiedName target;
+  uint64_t change_count = 0;
+  Timestamp max_missed_timestamp = kMissingTimestamp;
+  WIDECORE_FIELDS(target, change_count, max_missed_timestamp)
+};
+
 // The index is stored in the metadata log: append new alternatives at the end.
-using SchemaChange =
-    std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AlterTable, DropTable,
-                 TruncateTable, CreateType, AlterType, DropType, RoleChange, FloorChange,
-                 SetLegacyKeyStage, CreateAlias, AlterAlias, DropAlias, ServiceLevelChange>;
+using SchemaChange = std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable,
+                                  AlterTable, DropTable, TruncateTable, CreateType, AlterType,
+                                  DropType, RoleChange, FloorChange, SetLegacyKeyStage, CreateAlias,
+                                  AlterAlias, DropAlias, ServiceLevelChange, SetMissedTimestamp>;
 
 // Whether a column of `table` has the user type, at any depth.
 bool has_user_type(const TableSchema& table, std::string_view type_name);

@@ -184,6 +184,12 @@ Task<Result<>> Coordinator::confirm_definition(PartitionKey key, RequestOptions 
   return components_->writes.confirm_definition(key, options);
 }
 
+Task<Result<>> Coordinator::wait_for_table_release(TableId table_id, MonotonicTime deadline) {
+  if (!components_->cluster.is_table_blocked(table_id)) co_return Result<>();
+  co_return co_await components_->run_after_release(
+      table_id, deadline, [=, this] { return wait_for_table_release(table_id, deadline); });
+}
+
 Task<Result<ReadResult>> Coordinator::read(const ReplicaMap& replica_map,
                                            const ReadCommand& command, RequestOptions options) {
   if (components_->cluster.is_table_blocked(command.key.table_id)) [[unlikely]] {

@@ -67,6 +67,9 @@ class Coordinator {
   // at every consistency level, but no message while the table has a lease.
   Task<Result<>> confirm_definition(PartitionKey key, RequestOptions options);
 
+  // Waits as a request for the table would while that is blocked.
+  Task<Result<>> wait_for_table_release(TableId table_id, MonotonicTime deadline);
+
   // Returns the reconciled result. With has_more it may hold fewer live rows than the row limit,
   // even none: everything before resume_position is then final, and the caller continues from there
   // with get_unread_range(). A grouped read never resumes within a group that has returned a row.

@@ -43,6 +43,7 @@
 #include "server/event_publisher.h"
 #include "server/http/http_server.h"
 #include "server/legacy_key_mover.h"
+#include "server/missed_timestamps.h"
 #include "server/monitoring/hot_key_log.h"
 #include "server/monitoring/node_inspector.h"
 #include "server/monitoring/table_metrics.h"
@@ -322,6 +323,7 @@ Task<Result<>> Node::start() {
   register_health_handler(*this);
   register_top_partitions_handler(*this);
   co_await start_alias_switch_service(*this);
+  start_missed_timestamp_service(*this);
   CO_RETURN_IF_ERROR(co_await start_serving_clients());
   repair_scheduler_->start_schedule();
   purge_scheduler_ = std::make_unique<convergence::PurgeScheduler>(

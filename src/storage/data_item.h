@@ -3,6 +3,7 @@
 #include <limits>
 #include <optional>
 
+#include "model/merge.h"
 #include "model/partition_format.h"
 
 // Visits every timestamped item of encoded data: cells, row markers and tombstones.
@@ -24,6 +25,11 @@ struct DataItem {
   std::optional<ColumnId> column_id;
   uint32_t value_size = 0;
   bool is_tombstone = false;  // Includes a deleted cell.
+
+  // Returns kMissingTimestamp if no client has written the item.
+  Timestamp get_client_timestamp() const {
+    return timestamp == kRetiredKeyTimestamp ? kMissingTimestamp : timestamp;
+  }
 };
 
 template <typename Visitor>
@@ -60,6 +66,13 @@ void visit_items(const PartitionView& data, Visitor visit_item) {
     if (row.marker) visit_item(DataItem{row.marker.timestamp, row.marker.expiry, 8});
     visit_cell_items(row.get_cells(), visit_item);
   }
+}
+
+inline Timestamp find_min_timestamp(Bytes partition) {
+  Timestamp timestamp = kMaxTimestamp;
+  visit_items(parse_partition(partition),
+              [&](const DataItem& item) { timestamp = std::min(timestamp, item.timestamp); });
+  return timestamp;
 }
 
 // Returns the lowest timestamp of the row markers and of the cells that are not deleted.

@@ -541,6 +541,24 @@ Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command, Lost
   }
 }
 
+Task<Result<Timestamp>> Store::find_max_timestamp(TableId table_id) {
+  Timestamp timestamp = components_.memtables.find_max_timestamp(table_id);
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is held across an await.
+  const TableSnapshot snapshot = components_.tree->get_snapshot(table_id);
+  if (has_lost_data() || !snapshot->lost_spans.empty()) {
+    co_return make_error(ErrorCode::corruption, "table id {} has lost data", table_id);
+  }
+  for (const auto& run : snapshot->runs) {
+    for (const RunFile& file : run->files) {
+      CO_ASSIGN_OR_RETURN(const Timestamp file_timestamp,
+                          co_await file.sstable->find_max_timestamp());
+      timestamp = std::max(timestamp, file_timestamp);
+      co_await yield_if_needed();
+    }
+  }
+  co_return timestamp;
+}
+
 bool Store::has_unflushed_data(TableId table_id) const {
   const auto key = MemtableSet::Pin(components_.memtables).find_next_key({table_id, kMinToken, {}});
   return key && key->table_id == table_id;

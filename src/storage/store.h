@@ -112,6 +112,10 @@ class Store {
   Task<Result<ScanResult>> scan_partitions(const ScanCommand& command,
                                            LostSpanPolicy policy = LostSpanPolicy::fail);
 
+  // Returns an upper bound of the timestamps that clients have given the table's durable data. It
+  // may read the SSTables of earlier releases once. Errors: io_error, corruption (also lost data).
+  Task<Result<Timestamp>> find_max_timestamp(TableId table_id);
+
   bool has_unflushed_data(TableId table_id) const;
   std::vector<TableId> list_unflushed_tables() const;
   // See CommitLog::get_commit_duration().

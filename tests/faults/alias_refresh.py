@@ -2,7 +2,8 @@
 
 Each table is loaded from a QUORUM read of the previous one, and has a row with its version. A read
 must return the table of the last successful switch or a later one, every acknowledged insertion,
-and no row whose deletion was acknowledged.
+and no row whose deletion was acknowledged. Late writes are dated before the last acknowledged write
+of their row, so they must have no effect.
 """
 
 import itertools
@@ -44,6 +45,7 @@ class AliasRefresh:
         }
         self._lock = threading.Lock()
         self._items = itertools.count()
+        self._timestamps: dict[int, int] = {}  # Of the insertion of each item.
         self._present_items: set[int] = set()
         self._deleted_items: set[int] = set()
         # What the started changes select. Those before the index are no longer allowed.
@@ -144,9 +146,8 @@ class AliasRefresh:
 
         def insert_rows() -> None:
             items = [next(self._items) for _ in range(random.choice((1, 2)))]
-            rows = [
-                (item % PARTITION_COUNT, item, item, self._load_timestamp + 1) for item in items
-            ]
+            timestamp = max(time.time_ns() // 1000, self._load_timestamp + 2)
+            rows = [(item % PARTITION_COUNT, item, item, timestamp) for item in items]
             if len(rows) == 1:
                 session.execute(insert, rows[0], timeout=REQUEST_TIMEOUT_S)
             else:
@@ -154,15 +155,30 @@ class AliasRefresh:
                 batch.add(insert, rows[0]).add(insert, rows[1])
                 session.execute(batch, timeout=REQUEST_TIMEOUT_S)
             with self._lock:
+                self._timestamps.update(dict.fromkeys(items, timestamp))
                 self._present_items.update(items)
 
         def delete_row() -> None:
             with self._lock:
                 item = self._present_items.pop()
-            values = (self._load_timestamp + 2, item % PARTITION_COUNT, item)
+            timestamp = max(time.time_ns() // 1000, self._timestamps[item] + 1)
+            values = (timestamp, item % PARTITION_COUNT, item)
             session.execute(delete, values, timeout=REQUEST_TIMEOUT_S)
             with self._lock:
                 self._deleted_items.add(item)
+
+        def send_late_write() -> None:
+            with self._lock:
+                item, timestamp = random.choice(list(self._timestamps.items()))
+                is_deleted = item in self._deleted_items
+            key = item % PARTITION_COUNT
+            statement, values = random.choice(
+                (
+                    (insert, (key, item, item if is_deleted else -1, timestamp - 1)),
+                    (delete, (timestamp - 1, key, item)),
+                )
+            )
+            session.execute(statement, values, timeout=REQUEST_TIMEOUT_S)
 
         def read_rows() -> None:
             keys = random.sample(range(PARTITION_COUNT), random.choice((1, 3)))
@@ -188,9 +204,10 @@ class AliasRefresh:
         while not is_stopping.is_set():
             row_count = len(self._present_items)
             is_deletion = row_count > MAX_ROW_COUNT or (row_count > 100 and random.random() < 0.3)
-            kind, send_request = random.choice(
-                (("read", read_rows), ("write", delete_row if is_deletion else insert_rows))
-            )
+            requests = [("read", read_rows), ("write", delete_row if is_deletion else insert_rows)]
+            if self._timestamps:
+                requests.append(("late write", send_late_write))
+            kind, send_request = random.choice(requests)
             try:
                 send_request()
                 self._success_counts[node, kind] += 1

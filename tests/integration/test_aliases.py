@@ -23,7 +23,6 @@ from harness.cluster import (
     wait_until,
 )
 from harness.frames import RawConnection, make_execute_frame, prepare_statement
-from harness.known_issues import assert_promise, expect_failure
 from integration.test_datagrams import RawChannel
 
 COLUMNS = "(user bigint, feature text, value text, PRIMARY KEY (user, feature))"
@@ -254,7 +253,6 @@ def test_grants_on_an_alias_outlast_its_tables(
     assert_unauthorized(select, delete)
 
 
-@expect_failure("an added table lacks the deletions from before its addition")
 def test_switch_returns_no_row_under_an_earlier_deletion(session: Session) -> None:
     create_alias(session)
     timestamp = time.time_ns() // 1000
@@ -265,5 +263,27 @@ def test_switch_returns_no_row_under_an_earlier_deletion(session: Session) -> No
     )
     assert select_rows(session, "SELECT user FROM features") == []
     session.execute("ALTER ALIAS features FOR v2 ALSO WRITE v1")
-    rows = select_rows(session, "SELECT user FROM features")
-    assert_promise(rows == [], f"the switch has returned {rows}")
+    assert select_rows(session, "SELECT user FROM features") == []
+
+
+@pytest.mark.parametrize(
+    "late_write",
+    [
+        "UPDATE features USING TIMESTAMP {} SET value = 'late' WHERE user = 1 AND feature = 'f'",
+        "DELETE FROM features USING TIMESTAMP {} WHERE user = 1",
+    ],
+    ids=["value", "deletion"],
+)
+def test_late_write_does_not_override_a_loaded_value(session: Session, late_write: str) -> None:
+    create_alias(session)
+    statement = late_write.format(time.time_ns() // 1000 - 60 * 10**6)
+    session.execute("INSERT INTO features (user, feature, value) VALUES (1, 'f', 'v2')")
+    session.execute("ALTER ALIAS features FOR v1 ALSO WRITE v2")
+    load_table(session, "v2", range(1, 2))
+    session.execute(statement)
+    session.execute("ALTER ALIAS features FOR v2 ALSO WRITE v1")
+    assert select_rows(session, "SELECT value FROM features") == [("v2",)]
+    session.execute("ALTER ALIAS features FOR v2")
+    with pytest.raises(InvalidRequest, match="use a later timestamp"):
+        session.execute(statement)
+    assert select_rows(session, "SELECT value FROM features") == [("v2",)]

@@ -31,7 +31,7 @@ MetadataReplica::MetadataReplica(MetadataState state,
                                  CorePublisher& publisher)
     : state_(std::move(state)),
       pending_changes_(pending_changes.value_or(
-          PendingSchemaChanges{.unexamined_change_count = state_.schema->change_count})),
+          PendingSchemaChanges::create_unexamined({state_.schema, state_.topology}))),
       saved_pending_changes_(std::move(pending_changes)),
       transport_(transport),
       storage_(storage),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/alias.h"
 #include "model/features.h"
 #include "model/table_change.h"
 
@@ -106,6 +107,31 @@ std::vector<PendingSchemaChange> select_changes(const PendingSchemaChanges& pend
   return pending_changes;
 }
 
+// Whether the changes after `old_schema` may have added `table` to its alias.
+bool may_be_newly_added(const Schema& old_schema, const TableSchema& table) {
+  if (table.max_missed_timestamp != kUnmeasuredTimestamp) return false;
+  const auto old_table = old_schema.find_table(table.keyspace, table.name);
+  return old_table == nullptr || old_table->max_missed_timestamp != kUnmeasuredTimestamp ||
+         table.alias_change_count > old_schema.change_count + 1;
+}
+
+// A write through an alias is compared with the earlier tables before it enters an added one. That
+// is conclusive only once no write can reach the earlier tables alone.
+void block_added_tables(const Schema& old_schema, const Schema& new_schema,
+                        const MetadataVersion& placement_version, PendingSchemaChanges& pending) {
+  for (const auto& [keyspace_name, keyspace] : new_schema.keyspaces) {
+    for (const auto& [alias_name, alias] : keyspace->aliases) {
+      for (const std::string& name : alias->target_tables) {
+        const TableSchema& table = *keyspace->tables.at(name);
+        if (!may_be_newly_added(old_schema, table)) continue;
+        merge_change(pending.by_keyspace[keyspace_name][name],
+                     {table.alias_change_count, list_placements(placement_version, *keyspace),
+                      table.alias_change_count});
+      }
+    }
+  }
+}
+
 uint64_t get_blocking_change_count(const PendingSchemaChanges& pending, const std::string& keyspace,
                                    const std::string& table) {
   const auto pending_changes = pending.by_keyspace.find(keyspace);
@@ -126,6 +152,12 @@ void add_keyspace_placements(PendingSchemaChange& pending_change, const Topology
   if (const auto entry = old_replication.find(keyspace.name); entry != old_replication.end()) {
     add_placement(pending_change, entry->second);
   }
+}
+
+PendingSchemaChanges PendingSchemaChanges::create_unexamined(const MetadataVersion& version) {
+  PendingSchemaChanges pending{.unexamined_change_count = version.schema->change_count};
+  block_added_tables(Schema(), *version.schema, version, pending);
+  return pending;
 }
 
 void PendingSchemaChanges::record_changes(const MetadataVersion& old_version,
@@ -157,6 +189,7 @@ void PendingSchemaChanges::record_changes(const MetadataVersion& old_version,
                     list_placements(old_version, *old_keyspace)});
     }
   }
+  block_added_tables(*old_version.schema, new_schema, old_version, *this);
 }
 
 void PendingSchemaChanges::erase_confirmed(uint64_t change_count) {

@@ -16,6 +16,7 @@ struct PendingSchemaChange {
   std::vector<ReplicationSettings> placements;
   // If not 0, the table is blocked: its requests wait until no quorum lacks the schema with this
   // count, which has a TableChange::redefinition. So two meanings of a statement never alternate.
+  // A table that an alias has added is blocked in the same way.
   uint64_t blocking_change_count = 0;
   std::set<std::string> dropped_columns{};  // Also the old names of renamed columns and fields.
   WIDECORE_FIELDS(change_count, placements, blocking_change_count, dropped_columns)
@@ -37,6 +38,8 @@ struct PendingSchemaChanges {
   uint64_t unexamined_change_count = 0;
   WIDECORE_FIELDS(by_keyspace, unexamined_change_count)
 
+  // For a node that has seen no state before `version`.
+  static PendingSchemaChanges create_unexamined(const MetadataVersion& version);
   // Adds the pending changes that lie between two consecutive local states.
   void record_changes(const MetadataVersion& old_version, const Schema& new_schema);
   // Call once every node has a schema with `change_count`.

@@ -93,8 +93,8 @@ std::vector<NodeId> select_members(const Topology& topology,
   return ids;
 }
 
-// Returns a quorum of `placement` that consists of `candidates`, which are sorted, or nothing. A
-// QUORUM includes the LOCAL_QUORUM of some datacenter.
+}  // namespace
+
 std::vector<NodeId> find_quorum_among(const std::vector<NodeId>& candidates,
                                       const ReplicaMap& placement, const Topology& topology) {
   const bool has_datacenters =
@@ -118,8 +118,6 @@ std::vector<NodeId> find_quorum_among(const std::vector<NodeId>& candidates,
   }
   return {};
 }
-
-}  // namespace
 
 void SchemaBarrier::start() {
   transport_.register_call_handler<PendingSchemaChangesRequest>(

@@ -8,6 +8,11 @@
 
 namespace widecore::cluster {
 
+// Returns a quorum of `placement` that consists of `candidates`, which are sorted, or nothing. A
+// QUORUM includes the LOCAL_QUORUM of some datacenter.
+std::vector<NodeId> find_quorum_among(const std::vector<NodeId>& candidates,
+                                      const ReplicaMap& placement, const Topology& topology);
+
 // Waits until no quorum can serve a coordinator that lacks a pending change: every quorum of every
 // range must include a replica that has the pending change on all cores and on disk, and so refuses
 // the request. A TRUNCATE, a RENAME, a new default TTL and the creation of a dropped name wait for

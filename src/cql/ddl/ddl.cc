@@ -1,7 +1,12 @@
 #include "cql/ddl/ddl.h"
 
+#include "model/alias.h"
+#include "runtime/unix_time.h"
+
 namespace widecore::cql {
 namespace {
+
+constexpr Duration kMaxMeasurementWait = 1s;
 
 // A driver encodes a field that the application's object lacks as null, so a program that still
 // has the old name would erase the field. The metadata log applies such renames of 0.3.0.
@@ -22,6 +27,47 @@ Result<> check_renamed_type_is_unused(const Schema& schema, const SchemaChange& 
   return {};
 }
 
+// An alias refuses the writes whose timestamps all of its tables may have missed. A change must not
+// extend that to writes with the present time.
+Result<> check_alias_stays_writable(const Schema& schema, const SchemaChange& change,
+                                    std::optional<Timestamp> client_timestamp) {
+  const auto* alteration = std::get_if<AlterAlias>(&change);
+  if (alteration == nullptr) return {};
+  const Result<Schema> new_schema = apply_schema_change(schema, change);
+  if (!new_schema) return {};
+  const QualifiedName& target = alteration->target;
+  const auto find_limit = [&](const Schema& version) {
+    const KeyspaceSchema& keyspace = *version.find_keyspace(target.keyspace);
+    return find_missed_timestamps(keyspace, *keyspace.aliases.at(target.name)).min;
+  };
+  const Timestamp limit = find_limit(*new_schema);
+  const Timestamp now = std::max(get_wall_microseconds(), client_timestamp.value_or(0));
+  if (limit <= std::max(now, find_limit(schema))) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "alias {}.{} must keep its earlier table for {} more seconds: only that table "
+                    "has the writes with timestamps up to {}, which must override older ones",
+                    target.keyspace, target.name, (limit - now) / 1'000'000 + 1, limit);
+}
+
+// The SetMissedTimestamp of an added table normally follows within milliseconds. The alias is
+// correct without it, but its writes are slower, and it cannot remove its earlier tables.
+Task<> wait_for_measurement(const cluster::ClusterService& cluster, const SchemaChange& change) {
+  if (!std::holds_alternative<CreateAlias>(change) && !std::holds_alternative<AlterAlias>(change)) {
+    co_return;
+  }
+  const QualifiedName target = find_change_target(change).value();
+  const auto is_pending = [&] {
+    const Schema& schema = cluster.get_metadata()->get_schema();
+    const auto alias = schema.find_table_or_alias(target.keyspace, target.name);
+    return alias != nullptr && alias->is_alias() &&
+           has_unmeasured_table(*schema.find_keyspace(target.keyspace), *alias);
+  };
+  const MonotonicTime deadline = get_monotonic_time() + kMaxMeasurementWait;
+  while (is_pending()) {
+    if (!co_await cluster.wait_for_epoch(cluster.get_metadata()->get_epoch() + 1, deadline)) break;
+  }
+}
+
 }  // namespace
 
 Task<Result<SchemaStatementResult>> execute_schema_statement(
@@ -40,9 +86,11 @@ Task<Result<SchemaStatementResult>> execute_schema_statement(
                                             cluster.get_metadata()->get_schema()));
   const auto check_schema = [&](const Schema& schema) -> Result<> {
     if (precondition) RETURN_IF_ERROR(precondition(schema));
+    RETURN_IF_ERROR(check_alias_stays_writable(schema, plan.change, origin.client_timestamp));
     return check_renamed_type_is_unused(schema, plan.change);
   };
   Result<void> outcome = co_await cluster.change_schema(plan.change, check_schema, origin);
+  if (outcome) co_await wait_for_measurement(cluster, plan.change);
   co_return complete_schema_plan(std::move(plan), std::move(outcome));
 }
 

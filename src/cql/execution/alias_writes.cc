@@ -5,6 +5,7 @@
 #include "cluster/cluster_metadata.h"
 #include "model/alias.h"
 #include "replication/coordinator.h"
+#include "storage/data_item.h"
 
 namespace widecore::cql {
 namespace {
@@ -19,6 +20,7 @@ struct AliasTargets {
   const TableSchema* source = nullptr;
   const ReplicaMap* replica_map = nullptr;
   absl::InlinedVector<Table, kMaxAliasTableCount> tables;
+  Timestamp max_missed_timestamp = kMissingTimestamp;  // Of all `tables`.
 };
 
 std::unexpected<Error> make_changed_alias_error(const TableSchema& alias) {
@@ -52,6 +54,8 @@ Result<AliasTargets> find_targets(const cluster::ClusterMetadata& metadata,
     const TableSchema& table = *keyspace->tables.at(name);
     targets.tables.push_back({&table, (is_unchanged && table.table_id == source.table_id) ||
                                           table.columns == source.columns});
+    targets.max_missed_timestamp =
+        std::max(targets.max_missed_timestamp, table.max_missed_timestamp);
   }
   return targets;
 }
@@ -65,9 +69,10 @@ bool AliasWrites::has_one_partition() const {
 }
 
 Task<Result<>> AliasWrites::append_copies(const cluster::ClusterMetadata& metadata,
-                                          bool writes_all_columns, ValueArena& arena,
-                                          MutationList& output) {
+                                          bool writes_all_columns, Timestamp min_timestamp,
+                                          ValueArena& arena, MutationList& output) {
   confirmation_keys_.clear();
+  late_writes_.clear();
   AliasTargets targets;
   for (const TableMutation& pending : mutations_) {
     Mutation copy = pending.mutation;
@@ -82,14 +87,20 @@ Task<Result<>> AliasWrites::append_copies(const cluster::ClusterMetadata& metada
       copy = pending.mutation;
       copy.key.table_id = table->table_id;
       if (!has_same_column_ids) {
-        std::optional<ByteBuffer> converted =
-            convert_column_ids(*pending.table, *table, copy.partition);
-        if (!converted) co_return make_changed_alias_error(*pending.table);
-        copy.partition = arena.store_buffer(std::move(*converted));
+        ConvertedPartition converted = convert_column_ids(*pending.table, *table, copy.partition);
+        if (!converted.has_all_columns) co_return make_changed_alias_error(*pending.table);
+        copy.partition = arena.store_buffer(std::move(converted.partition));
       }
       output.push_back({table, targets.replica_map, copy});
       if (mutations_.size() > 1) co_await yield_if_needed();
     }
+    // The assignment of a collection has a tombstone just below the timestamp of its statement.
+    if (min_timestamp - 1 > targets.max_missed_timestamp) [[likely]]
+      continue;
+    const Timestamp timestamp = storage::find_min_timestamp(pending.mutation.partition);
+    if (timestamp > targets.max_missed_timestamp) continue;
+    const auto copies = std::span(output).last(targets.tables.size());
+    late_writes_.push_back({pending.table, timestamp, {copies.begin(), copies.end()}});
   }
   co_return Result<>();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cql/execution/execution_services.h"
+#include "cql/execution/late_write.h"
 
 namespace widecore::cluster {
 class ClusterMetadata;
@@ -19,10 +20,13 @@ class AliasWrites {
 
   // Appends a copy of each mutation to `output`, for each table that its alias writes in
   // `metadata`. The copies point into `metadata` and `arena`. With `writes_all_columns`, as for
-  // INSERT JSON, a column that was added since is a conflict.
+  // INSERT JSON, a column that was added since is a conflict. No statement has a timestamp below
+  // `min_timestamp`.
   // Errors: conflict: an alias was dropped, or a mutation would have another meaning.
   Task<Result<>> append_copies(const cluster::ClusterMetadata& metadata, bool writes_all_columns,
-                               ValueArena& arena, MutationList& output);
+                               Timestamp min_timestamp, ValueArena& arena, MutationList& output);
+  // The mutations of the last copies that a table may be unable to order against earlier writes.
+  std::span<const LateWrite> get_late_writes() const { return late_writes_; }
 
   // Call when the last copies are stored. Succeeds if no change of their aliases was acknowledged
   // before that. Errors: those of Coordinator::confirm_definition().
@@ -31,6 +35,7 @@ class AliasWrites {
 
  private:
   MutationList mutations_;
+  std::vector<LateWrite> late_writes_;
   // For each alias, one written key of the table that it reads.
   absl::InlinedVector<PartitionKey, 1> confirmation_keys_;
 };

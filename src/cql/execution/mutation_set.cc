@@ -118,7 +118,26 @@ Result<> MutationSet::add_mutation(const TableMutation& pending) {
 Task<Result<>> MutationSet::expand_aliases() {
   aliases_->direct_mutations = mutations_;
   progress_.clear();
-  return aliases_->writes.append_copies(*converted_metadata_, has_json_insert_, arena_, mutations_);
+  return aliases_->writes.append_copies(*converted_metadata_, has_json_insert_, min_timestamp_,
+                                        arena_, mutations_);
+}
+
+Task<Result<>> MutationSet::complete_late_writes() {
+  CO_ASSIGN_OR_RETURN(const std::vector<TableMutation> additions,
+                      co_await read_overriding_items(services_, aliases_->writes.get_late_writes(),
+                                                     options_, remaining_bytes_, arena_));
+  if (additions.empty()) co_return Result<>();
+  mutations_.insert(mutations_.end(), additions.begin(), additions.end());
+  co_await merge_mutations();
+  co_return co_await validate_mutations();
+}
+
+Task<Result<>> MutationSet::validate_mutations() const {
+  for (const TableMutation& pending : mutations_) {
+    CO_RETURN_IF_ERROR(co_await services_.coordinator.validate_write(
+        *pending.replica_map, pending.mutation, options_.deadline));
+  }
+  co_return Result<>();
 }
 
 // Leaves one mutation for each partition.
@@ -183,10 +202,7 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
   }
   if (mutations_.size() > 1) {
     co_await merge_mutations();
-    for (const TableMutation& pending : mutations_) {
-      CO_RETURN_IF_ERROR(co_await services_.coordinator.validate_write(
-          *pending.replica_map, pending.mutation, options_.deadline));
-    }
+    CO_RETURN_IF_ERROR(co_await validate_mutations());
   }
   // One mutation is atomic by itself, and so is one that is followed by a copy of a part of it.
   writes_in_order_ = operation_ == OperationKind::batch_log && order_key_forms();
@@ -196,8 +212,12 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
   }
   while (true) {
     Result<> status;
+    if (aliases_ != nullptr && !aliases_->writes.get_late_writes().empty()) [[unlikely]] {
+      status = co_await complete_late_writes();
+    }
     if (const TimestampFloors& floors = get_floors(services_);
-        min_timestamp_ <= floors.get_max_floor() || floors.get_pending_estimation()) [[unlikely]] {
+        status && (min_timestamp_ <= floors.get_max_floor() || floors.get_pending_estimation()))
+        [[unlikely]] {
       status = co_await check_timestamp_floors();
     }
     if (status) [[likely]] {

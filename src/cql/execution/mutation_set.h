@@ -51,7 +51,11 @@ class MutationSet {
 
   // Adds the copies of the mutations of aliases, for the tables in `converted_metadata_`.
   Task<Result<>> expand_aliases();
+  // Merges the items that override the late writes of aliases into their copies.
+  // Errors: those of read_overriding_items() and Coordinator::validate_write().
+  Task<Result<>> complete_late_writes();
   Task<> merge_mutations();
+  Task<Result<>> validate_mutations() const;
   // Errors: invalid_argument: a value's timestamp is at or below the floor of its table.
   Task<Result<>> check_timestamp_floors() const;
   // Returns whether the mutations are for the two forms of one partition key, and one of them

@@ -102,10 +102,12 @@ Memtable::Leaf& Memtable::split_leaf(Table& table, size_t index, Token token) {
 }
 
 void Memtable::apply_mutation(const Mutation& mutation) {
-  visit_items(parse_partition(mutation.partition),
-              [this](DataItem item) { min_timestamp_ = std::min(min_timestamp_, item.timestamp); });
   const Token token = mutation.key.token;
   Table& table = tables_[mutation.key.table_id];
+  visit_items(parse_partition(mutation.partition), [&](DataItem item) {
+    min_timestamp_ = std::min(min_timestamp_, item.timestamp);
+    table.max_timestamp = std::max(table.max_timestamp, item.get_client_timestamp());
+  });
   if (table.leaves.empty()) insert_leaf(table, 0, kMinToken);
   const size_t index = table.find_last_leaf(token);
   Leaf* leaf = &table.leaves[index];
@@ -230,6 +232,11 @@ Timestamp Memtable::find_min_timestamp(const PartitionKey& key) const {
   PartitionVersions versions;
   collect_versions(key, versions);
   return versions.is_empty() ? kMaxTimestamp : min_timestamp_;
+}
+
+Timestamp Memtable::find_max_timestamp(TableId table_id) const {
+  const auto table = tables_.find(table_id);
+  return table == tables_.end() ? kMissingTimestamp : table->second.max_timestamp;
 }
 
 std::optional<PartitionKey> Memtable::find_next_key(const PartitionKey& key) const {

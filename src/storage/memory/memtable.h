@@ -36,6 +36,8 @@ class Memtable {
   void freeze_versions(const PartitionKey& key, size_t& owned_bytes, FrozenVersions& frozen);
   // Returns the least timestamp of the whole memtable if it has `key`, or else kMaxTimestamp.
   Timestamp find_min_timestamp(const PartitionKey& key) const;
+  // Returns the greatest DataItem::get_client_timestamp() that was written to the table.
+  Timestamp find_max_timestamp(TableId table_id) const;
   // Returns the least key that is greater than `key`.
   std::optional<PartitionKey> find_next_key(const PartitionKey& key) const;
 
@@ -77,6 +79,7 @@ class Memtable {
   struct Table {
     std::vector<Token> first_tokens;
     std::vector<Leaf> leaves;
+    Timestamp max_timestamp = kMissingTimestamp;
     // Recent results of find_last_leaf(), by token, since an access repeats its prefetch's search.
     mutable std::array<uint32_t, 64> leaf_hints{};
 

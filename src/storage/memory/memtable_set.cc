@@ -71,6 +71,14 @@ Timestamp MemtableSet::find_min_timestamp(const PartitionKey& key) const {
   return timestamp;
 }
 
+Timestamp MemtableSet::find_max_timestamp(TableId table_id) const {
+  Timestamp timestamp = kMissingTimestamp;
+  for (size_t index = flushed_count_; index < generations_.size(); ++index) {
+    timestamp = std::max(timestamp, generations_[index].memtable.find_max_timestamp(table_id));
+  }
+  return timestamp;
+}
+
 FrozenVersions MemtableSet::freeze_versions(const PartitionKey& key) {
   FrozenVersions versions;
   for (size_t index = flushed_count_; index < generations_.size(); ++index) {

@@ -50,6 +50,8 @@ class MemtableSet {
   void prefetch_unflushed(const PartitionKey& key) const;
   // Returns a lower bound of the timestamps in the unflushed data of `key`, or kMaxTimestamp.
   Timestamp find_min_timestamp(const PartitionKey& key) const;
+  // See Memtable::find_max_timestamp(). It covers the unflushed data.
+  Timestamp find_max_timestamp(TableId table_id) const;
   // Returns the unflushed data of `key`, in a form that neither writes nor flushes change.
   FrozenVersions freeze_versions(const PartitionKey& key);
   // The memory of the frozen versions that get_memory_bytes() does not include.

@@ -50,12 +50,14 @@ size_t PurgeStatisticsBuilder::get_bucket_index(WallSeconds time) const {
 ItemBounds PurgeStatisticsBuilder::add_data(const PartitionView& data) {
   // Consecutive items mostly have the same purge time, and are added together.
   Timestamp min_timestamp = statistics_.min_timestamp;
+  Timestamp max_timestamp = statistics_.max_timestamp;
   ItemBounds bounds;
   WallSeconds purge_time = 0;
   uint64_t size = 0;
   uint64_t value_size = 0;
   visit_items(data, [&](DataItem item) {
     min_timestamp = std::min(min_timestamp, item.timestamp);
+    max_timestamp = std::max(max_timestamp, item.get_client_timestamp());
     bounds.max_timestamp = std::max(bounds.max_timestamp, item.timestamp);
     bounds.max_purge_time = std::max(
         bounds.max_purge_time, item.purge_time == 0 ? PurgeStatistics::kNever : item.purge_time);
@@ -70,6 +72,7 @@ ItemBounds PurgeStatisticsBuilder::add_data(const PartitionView& data) {
   });
   add_to_buckets(purge_time, size, value_size);
   statistics_.min_timestamp = min_timestamp;
+  statistics_.max_timestamp = max_timestamp;
   return bounds;
 }
 

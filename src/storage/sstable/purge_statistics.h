@@ -31,6 +31,8 @@ struct PurgeStatistics {
   static constexpr WallSeconds kNever = std::numeric_limits<WallSeconds>::max();
 
   Timestamp min_timestamp = kMaxTimestamp;
+  // The greatest DataItem::get_client_timestamp(). It is not stored before format version 5.
+  Timestamp max_timestamp = kMissingTimestamp;
   WallSeconds min_purge_time = kNever;
   std::vector<PurgeBucket> buckets;
   // These are empty in format version 1.

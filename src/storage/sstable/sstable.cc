@@ -122,6 +122,32 @@ Task<Result<>> SSTable::verify_stored_data(BlockSpan blocks) const {
   co_return {};
 }
 
+Task<Result<Timestamp>> SSTable::find_max_timestamp() {
+  if (index_.format_version >= 5) co_return index_.purge_statistics.max_timestamp;
+  if (scanned_max_timestamp_) co_return *scanned_max_timestamp_;
+  Timestamp timestamp = kMissingTimestamp;
+  const auto add_item = [&](const DataItem& item) {
+    timestamp = std::max(timestamp, item.get_client_timestamp());
+  };
+  for (BlockSpan blocks{0, index_.get_block_count()}; blocks.first < blocks.end;) {
+    Extent extent(*this, index_.limit_size(blocks, kChunkSize));
+    CO_RETURN_IF_ERROR(co_await extent.load_from_disk());
+    for (; blocks.first < extent.get_blocks().end; ++blocks.first) {
+      CO_ASSIGN_OR_RETURN(Bytes payload, extent.get_payload(blocks.first));
+      if (index_.has_flag(blocks.first, kIsRowBlock)) {
+        visit_items({.entries = payload}, add_item);
+      } else {
+        while (!payload.empty()) {
+          visit_items(parse_partition(consume_record(payload).partition), add_item);
+        }
+      }
+      co_await yield_if_needed();
+    }
+  }
+  scanned_max_timestamp_ = timestamp;
+  co_return timestamp;
+}
+
 Task<Result<ByteBuffer>> SSTable::read_verified_bytes(uint64_t offset, size_t size) const {
   const uint64_t file_size = descriptor_.index_offset + descriptor_.index_size;
   if (size == 0 || offset > file_size || size > file_size - offset) {

@@ -145,6 +145,9 @@ class SSTable {
   // Reads `blocks` and the index from disk, and reports each corrupt part to the context.
   // Errors: io_error.
   Task<Result<>> verify_stored_data(BlockSpan blocks) const;
+  // Returns PurgeStatistics::max_timestamp. The first call reads all blocks of a file whose format
+  // does not store it. Errors: corruption, io_error.
+  Task<Result<Timestamp>> find_max_timestamp();
   // Returns a part of the file, after verifying the blocks that it overlaps.
   // Errors: corruption, io_error. invalid_argument: the part ends after the index.
   Task<Result<ByteBuffer>> read_verified_bytes(uint64_t offset, size_t size) const;
@@ -158,6 +161,7 @@ class SSTable {
   const SSTableIndex index_;
   ResidentCopy resident_copy_;
   GarbageEstimate garbage_;
+  std::optional<Timestamp> scanned_max_timestamp_;
 };
 
 // Consecutive blocks of an SSTable, which must outlive it, that are read with one request.

@@ -226,6 +226,7 @@ absl::InlinedVector<Bytes, 8> SSTableIndex::encode_parts(ByteBuffer& header) con
     append_little_endian(header, saved_size);
   }
   if (format_version >= 4) append_little_endian(header, row_count);
+  if (format_version >= 5) append_little_endian(header, purge_statistics.max_timestamp);
   absl::InlinedVector<Bytes, 8> parts(1);
   visit_arrays(*this, [&](const auto& array) {
     append_little_endian<uint32_t>(header, array.size());
@@ -258,6 +259,9 @@ Result<SSTableIndex> SSTableIndex::decode_from(Bytes encoded) {
     index.saved_size = reader.read_little_endian<uint64_t>();
   }
   if (index.format_version >= 4) index.row_count = reader.read_little_endian<uint64_t>();
+  if (index.format_version >= 5) {
+    index.purge_statistics.max_timestamp = reader.read_little_endian<Timestamp>();
+  }
   ByteReader counts = reader;
   visit_arrays(index, [&](auto&) { reader.read_little_endian<uint32_t>(); });
   visit_arrays(index, [&](auto& array) {

@@ -20,8 +20,12 @@ constexpr std::string_view kAlias = "simulation.current";
 constexpr int kPartitionCount = 3;
 // The clustering key of the row whose value is the version of its table.
 constexpr int kVersionItem = -1;
+// No read may return it.
+constexpr int kLateValue = -1;
 constexpr int kStepsPerCall = 6;
 constexpr Duration kRequestTimeout = 10s;
+// Of a deletion from a client with a fast clock.
+constexpr Duration kMaxDeletionLead = 300ms;
 // A paused coordinator must be able to finish a write after the next steps.
 constexpr std::string_view kLongTimeout = "TIMEOUT 9s";
 
@@ -199,6 +203,7 @@ void AliasRefresh::start_requests(size_t node) {
     client.spawn_task([this, node] { return send_insertions(node); });
   }
   client.spawn_task([this, node] { return send_deletion(node); });
+  client.spawn_task([this, node] { return send_late_write(node); });
   client.spawn_task([this, node]() -> Task<> {
     co_await send_read(node, random_.draw_bool(0.3)
                                  ? std::nullopt
@@ -208,7 +213,10 @@ void AliasRefresh::start_requests(size_t node) {
 
 std::string AliasRefresh::start_insertion(int partition) {
   const int item = static_cast<int>(rows_.size());
-  rows_.push_back({partition, std::max(get_wall_microseconds(), load_timestamp_ + 1)});
+  // Timestamps ascend with the items, and leave room for a late write.
+  const int64_t previous_timestamp = rows_.empty() ? load_timestamp_ : rows_.back().timestamp;
+  rows_.push_back({partition, std::max(get_wall_microseconds(), previous_timestamp + 2)});
+  max_timestamp_ = std::max(max_timestamp_, rows_.back().timestamp);
   return fmt::format("{} USING TIMESTAMP {} AND {}",
                      format_insertion(kAlias, partition, item, item), rows_.back().timestamp,
                      kLongTimeout);
@@ -231,17 +239,58 @@ Task<> AliasRefresh::send_insertions(size_t node) {
   }
 }
 
+size_t AliasRefresh::draw_item() {
+  const size_t count = random_.draw_bool(0.5) ? rows_.size() : std::min<size_t>(rows_.size(), 16);
+  return rows_.size() - 1 - random_.draw_below(count);
+}
+
 Task<> AliasRefresh::send_deletion(size_t node) {
   if (rows_.empty()) co_return;
-  const size_t item = random_.draw_below(rows_.size());
+  const size_t item = draw_item();
   if (rows_[item].state != RowState::present) co_return;
   rows_[item].state = RowState::deleting;
+  const int64_t now = get_wall_microseconds();
+  const int64_t timestamp = std::max(
+      rows_[item].timestamp + 1,
+      draw_element(random_, {int64_t{0}, now, now, now + to_microseconds(kMaxDeletionLead)}));
+  max_timestamp_ = std::max(max_timestamp_, timestamp);
+  rows_[item].deletion_timestamp = timestamp;
   const std::string text =
-      fmt::format("DELETE FROM {} USING TIMESTAMP {} AND {} WHERE key = {} AND item = {}", kAlias,
-                  rows_[item].timestamp + 1, kLongTimeout, rows_[item].partition, item);
+      fmt::format("DELETE FROM {} USING TIMESTAMP {} AND {} WHERE key = {} AND {}", kAlias,
+                  timestamp, kLongTimeout, rows_[item].partition,
+                  random_.draw_bool(0.5) ? fmt::format("item = {}", item)
+                                         : fmt::format("item >= {0} AND item <= {0}", item));
   const Result<ByteBuffer> reply = co_await send_query(node, text);
   log_debug("{} through node{}: {}", text, node, reply ? "acknowledged" : reply.error().message);
   if (reply) rows_[item].state = RowState::deleted;
+}
+
+Task<> AliasRefresh::send_late_write(size_t node) {
+  if (rows_.empty()) co_return;
+  const int item = static_cast<int>(draw_item());
+  const Row row = rows_[item];
+  if (row.state == RowState::inserting) co_return;
+  const auto format_late_insertion = [&](int value, int64_t timestamp) {
+    return fmt::format("{} USING TIMESTAMP {} AND {}",
+                       format_insertion(kAlias, row.partition, item, value), timestamp,
+                       kLongTimeout);
+  };
+  std::string text;
+  if (row.state != RowState::present) {
+    text = format_late_insertion(item, row.deletion_timestamp);
+  } else if (random_.draw_bool(0.5)) {
+    text = format_late_insertion(kLateValue, row.timestamp - 1);
+  } else {
+    text = fmt::format("DELETE FROM {} USING TIMESTAMP {} AND {} WHERE key = {} AND item {} {}",
+                       kAlias, row.timestamp - 1, kLongTimeout, row.partition,
+                       random_.draw_bool(0.5) ? "=" : ">=", item);
+  }
+  if (random_.draw_bool(0.3)) {
+    text = fmt::format("BEGIN BATCH {}; {}; APPLY BATCH", text,
+                       start_insertion((row.partition + 1) % kPartitionCount));
+  }
+  const Result<ByteBuffer> reply = co_await send_query(node, text);
+  log_debug("{} through node{}: {}", text, node, reply ? "acknowledged" : reply.error().message);
 }
 
 Task<bool> AliasRefresh::send_read(size_t node, std::optional<int> partition) {
@@ -323,6 +372,11 @@ void AliasRefresh::report_violation(size_t node, std::string_view description) {
 }
 
 Result<> AliasRefresh::check_all_rows() {
+  // The alias keeps an old table until the greatest timestamp in it has passed.
+  const auto get_time = [&] {
+    return simulation_.run_task(cluster_.get_client_machine(), get_wall_microseconds);
+  };
+  if (const int64_t lead = max_timestamp_ - get_time(); lead > 0) simulation_.run_for(lead * 1us);
   // A seed must not pass because no step succeeds.
   for (; !steps_.empty(); steps_.pop_front()) {
     if (attempt_step(steps_.front(), cluster_.list_active_nodes().front())) continue;

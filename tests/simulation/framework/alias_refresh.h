@@ -10,7 +10,8 @@ class FaultInjector;
 
 // Refreshes an alias as the manual describes it, while clients insert, delete and read rows through
 // it. Each table is loaded from a QUORUM read of the previous one, and has a row with its version.
-// Most steps run while some nodes are stale, and have requests in flight.
+// Late writes are dated before the last acknowledged write of their row, so they must have no
+// effect. Most steps run while some nodes are stale, and have requests in flight.
 class AliasRefresh {
  public:
   AliasRefresh(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings);
@@ -35,6 +36,7 @@ class AliasRefresh {
   struct Row {
     int partition = 0;
     int64_t timestamp = 0;
+    int64_t deletion_timestamp = 0;
     RowState state = RowState::inserting;
   };
 
@@ -46,6 +48,9 @@ class AliasRefresh {
   std::string start_insertion(int partition);
   Task<> send_insertions(size_t node);
   Task<> send_deletion(size_t node);
+  Task<> send_late_write(size_t node);
+  // Prefers the rows that were inserted last.
+  size_t draw_item();
   // Reads all partitions if `partition` is nothing.
   Task<bool> send_read(size_t node, std::optional<int> partition);
   Task<Result<ByteBuffer>> send_prepared_read(size_t node, int partition);
@@ -66,7 +71,8 @@ class AliasRefresh {
   size_t confirmed_switch_count_ = 0;
   bool is_step_started_ = false;
   int64_t load_timestamp_ = 0;
-  std::vector<Row> rows_;  // By the clustering key.
+  int64_t max_timestamp_ = 0;  // Of all insertions and deletions.
+  std::vector<Row> rows_;      // By the clustering key.
   std::string read_statement_id_;
   Result<> verdict_;
 };

@@ -1,0 +1,173 @@
+#include "model/overriding_items.h"
+
+#include <set>
+#include <vector>
+
+#include "model/merge.h"
+#include "model/omitted_cells.h"
+#include "model/partition_transform.h"
+#include "model/read_command.h"
+
+namespace widecore {
+namespace {
+
+// The cells that compete with those of a write, in the static row or in one clustering row.
+class CellScope {
+ public:
+  // `written` cells compete with their own versions, and with a deletion of their whole column.
+  CellScope(CellCursor written, CellCursor stored, Timestamp min_timestamp) {
+    for (Cell cell; written.read_next(cell);) paths_.emplace(cell.column_id, cell.path);
+    for (Cell cell; stored.read_next(cell);) {
+      if (!cell.path.empty() || cell.liveness.timestamp < min_timestamp) continue;
+      const auto path = paths_.lower_bound({cell.column_id, {}});
+      if (path != paths_.end() && path->first == cell.column_id) {
+        paths_.emplace(cell.column_id, Bytes());
+      }
+    }
+  }
+
+  bool contains_cell(const Cell& cell) const {
+    return paths_.contains({cell.column_id, {}}) || paths_.contains({cell.column_id, cell.path});
+  }
+
+ private:
+  std::set<std::pair<ColumnId, Bytes>> paths_;  // An empty path stands for the whole column.
+};
+
+// Returns a partition in which `tombstone` deletes the cells, rows and ranges of `write`.
+ByteBuffer narrow_tombstone(Tombstone tombstone, const PartitionView& write) {
+  std::vector<Cell> static_cells;
+  CellCursor cursor(write.header.static_cells);
+  for (Cell cell; cursor.read_next(cell);) {
+    static_cells.push_back({.column_id = cell.column_id,
+                            .is_deleted = true,
+                            .liveness = {tombstone.timestamp, tombstone.deletion_time},
+                            .path = cell.path});
+  }
+  ByteBuffer output;
+  append_header(output, write.header.tombstone ? tombstone : Tombstone(), static_cells);
+  if (write.header.tombstone) return output;
+  EntryWriter writer(output);
+  for (EntryCursor entry(write.entries); entry.is_valid(); entry.advance()) {
+    const Tombstone range_tombstone = entry.get_range_tombstone() ? tombstone : Tombstone();
+    if (entry.is_row()) {
+      writer.append_row(entry.get_position(), {}, {}, tombstone, range_tombstone);
+    } else {
+      writer.append_marker(entry.get_position(), range_tombstone);
+    }
+  }
+  writer.finish();
+  return output;
+}
+
+// Selects everything but the stored partition tombstone.
+class ItemSelector {
+ public:
+  ItemSelector(PartitionView write, Timestamp min_timestamp, PartitionView stored, WallSeconds now)
+      : write_(write), stored_(stored), min_timestamp_(min_timestamp), now_(now) {}
+
+  bool has_placeholder() const { return has_placeholder_; }
+
+  Tombstone select_tombstone(Tombstone tombstone) const {
+    return tombstone.timestamp >= min_timestamp_ ? renew_tombstone(tombstone, now_) : Tombstone();
+  }
+
+  ByteBuffer select_items() {
+    ByteBuffer output;
+    append_header(output, {},
+                  select_cells(CellCursor(write_.header.static_cells),
+                               CellCursor(stored_.header.static_cells),
+                               /*is_row_deleted=*/static_cast<bool>(write_.header.tombstone)));
+    EntryWriter writer(output);
+    EntryCursor written(write_.entries);
+    for (EntryCursor entry(stored_.entries); entry.is_valid(); entry.advance()) {
+      if (!entry.is_row()) {
+        writer.append_marker(entry.get_position(), select_tombstone(entry.get_range_tombstone()));
+        continue;
+      }
+      written.advance_past(get_row_prefix(entry.get_position()));
+      append_row(entry, written, writer);
+    }
+    writer.finish();
+    return output;
+  }
+
+ private:
+  // `written` is the first entry of the write at or after the row of `entry`.
+  void append_row(const EntryCursor& entry, const EntryCursor& written, EntryWriter& writer) {
+    const Row row = entry.get_row();
+    const bool is_written = written.is_valid() && written.get_position() == entry.get_position();
+    const Row written_row = is_written ? written.get_row() : Row();
+    const Tombstone row_tombstone = select_tombstone(row.tombstone);
+    const Tombstone range_tombstone = select_tombstone(entry.get_range_tombstone());
+    const bool is_row_deleted = write_.header.tombstone || written_row.tombstone ||
+                                (written.is_valid() && written.get_range_tombstone()) ||
+                                select_tombstone(stored_.header.tombstone) || row_tombstone ||
+                                range_tombstone;
+    const bool has_marker =
+        (is_row_deleted || written_row.marker) && row.marker.timestamp >= min_timestamp_;
+    writer.append_row(entry.get_position(),
+                      has_marker ? raise_expiry(row.marker, now_) : Liveness(),
+                      select_cells(written_row.get_cells(), row.get_cells(), is_row_deleted),
+                      row_tombstone, range_tombstone);
+  }
+
+  // A tombstone of the row would also delete another version of each cell that outlives it.
+  std::span<Cell> select_cells(CellCursor written, CellCursor stored, bool is_row_deleted) {
+    const CellScope scope(written, stored, min_timestamp_);
+    cells_.clear();
+    for (Cell cell; stored.read_next(cell);) {
+      if (cell.liveness.timestamp < min_timestamp_) continue;
+      // A placeholder stands for all elements of its column.
+      has_placeholder_ |= is_placeholder(cell);
+      if (!is_row_deleted && !scope.contains_cell(cell)) continue;
+      renew_cell(cell, now_, now_);
+      cells_.push_back(cell);
+    }
+    return cells_;
+  }
+
+  const PartitionView write_;
+  const PartitionView stored_;
+  const Timestamp min_timestamp_;
+  const WallSeconds now_;
+  std::vector<Cell> cells_;
+  bool has_placeholder_ = false;
+};
+
+}  // namespace
+
+ByteBuffer encode_written_ranges(Bytes write) {
+  const PartitionView view = parse_partition(write);
+  ByteBuffer ranges;
+  if (view.header.tombstone) return ranges;
+  std::string previous_end;
+  for (EntryCursor entry(view.entries); entry.is_valid(); entry.advance()) {
+    const Bytes start =
+        entry.is_row() ? get_row_prefix(entry.get_position()) : entry.get_position();
+    std::string end(start);
+    if (entry.is_row()) end += kAfterSuffix;
+    const PositionRange range{entry.get_range_tombstone() ? previous_end : start, end};
+    if (!range.is_empty()) append_range(ranges, range);
+    previous_end = std::move(end);
+  }
+  if (ranges.empty()) append_range(ranges, {kMinPosition, kMinPosition});
+  return ranges;
+}
+
+Result<ByteBuffer> select_overriding_items(Bytes write, Timestamp min_timestamp, Bytes stored,
+                                           WallSeconds now) {
+  ItemSelector selector(parse_partition(write), min_timestamp, parse_partition(stored), now);
+  ByteBuffer items = selector.select_items();
+  if (selector.has_placeholder()) {
+    return make_error(ErrorCode::invalid_argument, "a written row is too large to be read");
+  }
+  const Tombstone tombstone = selector.select_tombstone(parse_partition(stored).header.tombstone);
+  if (!tombstone) return items;
+  const ByteBuffer tombstones = narrow_tombstone(tombstone, parse_partition(write));
+  ByteBuffer merged;
+  merge_partitions(std::array{items.view(), tombstones.view()}, merged);
+  return merged;
+}
+
+}  // namespace widecore
