@@ -64,7 +64,8 @@ void Socket::InputAwaiter::await_suspend(std::coroutine_handle<> handle) {
   stream.awaited_bytes_ = min_bytes;
   stream.reader_ = Waiter(handle);
   if (deadline != kNoDeadline) stream.read_timer_.arm_at(deadline);
-  if (stream.is_read_ahead_disabled_ != nullptr) stream.resume_receiving();
+  if (stream.is_read_ahead_disabled_ != nullptr || stream.budget_ != nullptr)
+    stream.resume_receiving();
 }
 
 bool Socket::InputAwaiter::await_resume() {
@@ -116,6 +117,8 @@ void Socket::set_batching_intervals(BatchingIntervals intervals) {
 void Socket::set_read_ahead_switch(const bool& is_disabled) {
   stream_->set_read_ahead_switch(is_disabled);
 }
+
+void Socket::enable_input_budget() { stream_->enable_input_budget(); }
 
 ByteBuffer& Socket::get_output() {
   stream_->request_flush();

@@ -110,6 +110,9 @@ class Socket {
   // While `is_disabled` is true, the socket receives only while its reader waits, and the kernel
   // buffers the rest. The flag must outlive the socket.
   void set_read_ahead_switch(const bool& is_disabled);
+  // The sockets for which this was called stop reading ahead while their input together is too
+  // large for the core's memory; see InputBudget. Call it at most once, before close().
+  void enable_input_budget();
 
   // Bytes appended to the returned buffer are sent at the end of this loop iteration, or of the
   // send interval, in one send. It may already hold other messages. Call again after every

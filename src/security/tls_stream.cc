@@ -47,6 +47,10 @@ class TlsStream final : public SocketStream {
     SocketStream::set_read_ahead_switch(is_disabled);
     transport_.set_read_ahead_switch(is_disabled);
   }
+  void enable_input_budget() override {
+    SocketStream::enable_input_budget();
+    transport_.enable_input_budget();
+  }
   ArrivedInput get_arrived_input() const override { return transport_.get_arrived_input(); }
   uint64_t get_transport_offset(uint64_t input_offset) const override {
     const auto record = find_record(input_offset);

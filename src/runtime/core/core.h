@@ -93,6 +93,7 @@ class Core {
   SchedulingClass current_class = SchedulingClass::system;
   BacklogTable backlogs;
   DiskScheduler disk_scheduler{backlogs};
+  InputBudget input_budget;
   MetricRegistry metrics;
   Random random{0};
   Event termination_signal;

@@ -49,6 +49,22 @@ SocketStream::SocketStream(const SocketAddress& local_address, const SocketAddre
       send_timer_([this] { request_flush(); }),
       receive_timer_([this] { resume_receiving(); }) {}
 
+void SocketStream::enable_input_budget() {
+  WIDECORE_ASSERT(budget_ == nullptr && !is_closed_, "the socket is closed or has a budget");
+  budget_ = &core_.input_budget;
+  budget_->open_account();
+  // The first receive starts with the stream.
+  budget_->record_unlimited_receive(account_);
+  account_input();
+}
+
+size_t SocketStream::prepare_receive() {
+  if (is_over_budget()) [[unlikely]]
+    return std::max(awaited_bytes_ - get_input_size(), budget_->compute_receive_limit());
+  if (budget_ != nullptr) budget_->record_unlimited_receive(account_);
+  return SIZE_MAX;
+}
+
 void SocketStream::prepare_input() {
   const size_t remaining = get_input_size();
   if (remaining == 0) {
@@ -63,6 +79,7 @@ void SocketStream::prepare_input() {
     input_.resize(remaining);
   }
   consumed_bytes_ = 0;
+  account_input();
   if (staged_input_.empty()) return;
   if (input_.empty()) {
     input_.swap(staged_input_);
@@ -86,14 +103,14 @@ void SocketStream::deliver_input(Bytes bytes) {
   if (!can_receive()) return;
   delivered_offset_ += bytes.size();
   if (intervals_.receive != Duration::zero()) measure_input_density();
-  if (awaited_bytes_ == 0 || get_input_size() >= awaited_bytes_ + kMaxStagedInputBytes) {
-    spare_buffers.provide_storage(staged_input_);
-    staged_input_.append(bytes);
-    return;
-  }
-  spare_buffers.provide_storage(input_);
-  input_.append(bytes);
-  if (get_input_size() >= awaited_bytes_) wake_reader();
+  const bool is_staged =
+      awaited_bytes_ == 0 || get_input_size() >= awaited_bytes_ + kMaxStagedInputBytes;
+  ByteBuffer& buffer = is_staged ? staged_input_ : input_;
+  // A spare buffer may be much larger than `bytes`.
+  if (!is_over_budget()) spare_buffers.provide_storage(buffer);
+  buffer.append(bytes);
+  account_input();
+  if (!is_staged && get_input_size() >= awaited_bytes_) wake_reader();
 }
 
 void SocketStream::defer_receiving() {
@@ -127,6 +144,7 @@ void SocketStream::close() {
   unlink();
   send_timer_.cancel();
   receive_timer_.cancel();
+  if (budget_ != nullptr) std::exchange(budget_, nullptr)->close_account(account_);
   close_transport();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "runtime/core/input_budget.h"
 #include "runtime/socket.h"
 #include "runtime/synchronization.h"
 
@@ -16,6 +17,8 @@ class SocketStream : public ListNode {
 
   // Starts one send of all buffered output, unless a send is in progress.
   void flush_output();
+  // Ends a pending receive without loss of input. The next one obeys the current limits.
+  virtual void cancel_receive() {}
 
  protected:
   virtual ~SocketStream() = default;
@@ -33,9 +36,13 @@ class SocketStream : public ListNode {
   virtual void set_read_ahead_switch(const bool& is_disabled) {
     is_read_ahead_disabled_ = &is_disabled;
   }
+  virtual void enable_input_budget();
   bool is_read_ahead_disabled() const {
-    return is_read_ahead_disabled_ != nullptr && *is_read_ahead_disabled_;
+    return (is_read_ahead_disabled_ != nullptr && *is_read_ahead_disabled_) || is_over_budget();
   }
+  // A transport calls it before each receive, unless is_input_full(). Returns the most bytes that
+  // the receive may deliver, or SIZE_MAX.
+  size_t prepare_receive();
 
   // See Socket. `input_offset` counts delivered bytes, and is at least get_consumed_offset().
   virtual ArrivedInput get_arrived_input() const = 0;
@@ -75,6 +82,11 @@ class SocketStream : public ListNode {
   static constexpr size_t kMaxBatchBytes = 64_KiB;
 
   size_t get_input_size() const { return input_.size() - consumed_bytes_; }
+  bool is_over_budget() const { return budget_ != nullptr && budget_->is_exhausted(); }
+  // Consumed input counts until prepare_input() discards it.
+  void account_input() {
+    if (budget_ != nullptr) budget_->set_bytes(account_, input_.size() + staged_input_.size());
+  }
   // Invalidates the reader's view and moves the staged input behind it.
   void prepare_input();
   void measure_input_density();
@@ -96,6 +108,8 @@ class SocketStream : public ListNode {
   size_t consumed_bytes_ = 0;
   size_t awaited_bytes_ = 0;  // Not 0 from the reader's suspension to its resumption.
   const bool* is_read_ahead_disabled_ = nullptr;
+  InputBudget* budget_ = nullptr;
+  InputBudget::Account account_{*this};
   Waiter reader_;
   Timer read_timer_;
 

@@ -39,8 +39,9 @@ class SimulatedStream final : public SocketStream {
 
   void resume_receiving() override {
     if (!endpoint_->input.empty() && !is_input_full()) {
-      deliver_input(endpoint_->input);
-      endpoint_->network->consume_input(*endpoint_, endpoint_->input.size());
+      const Bytes bytes = Bytes(endpoint_->input).substr(0, prepare_receive());
+      deliver_input(bytes);
+      endpoint_->network->consume_input(*endpoint_, bytes.size());
     }
     if (endpoint_->error_number != 0) return handle_failure(endpoint_->error_number);
     if (endpoint_->has_input_ended && endpoint_->input.empty()) handle_end_of_input();

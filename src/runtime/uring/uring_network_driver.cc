@@ -77,12 +77,12 @@ class UringStream final : public SocketStream {
     if (receive_.is_pending || !can_receive() || is_input_full() || is_receiving_deferred()) return;
     receive_.is_pending = true;
     is_receive_cancelled_ = false;
+    max_receive_bytes_ = std::min(prepare_receive(), IoRing::kReceiveBufferBytes);
     driver_.get_ring().queue_request(&receive_, [&](io_uring_sqe* entry) {
-      io_uring_prep_recv(entry, socket_->get(), nullptr, 0, 0);
       // The first receive starts before the owner can enable batching.
-      if (has_received_ && !batches_receives() && !is_read_ahead_disabled()) {
-        entry->ioprio |= IORING_RECV_MULTISHOT;
-      }
+      const bool is_multishot = has_received_ && !batches_receives() && !is_read_ahead_disabled();
+      io_uring_prep_recv(entry, socket_->get(), nullptr, is_multishot ? 0 : max_receive_bytes_, 0);
+      if (is_multishot) entry->ioprio |= IORING_RECV_MULTISHOT;
       entry->flags |= IOSQE_BUFFER_SELECT;
       entry->buf_group = IoRing::kReceiveBufferGroup;
     });
@@ -96,8 +96,7 @@ class UringStream final : public SocketStream {
       if (is_shut_down_) discarded_bytes_ += bytes.size();
       deliver_input(bytes);
       has_received_ = true;
-      if (batches_receives() && !receive_.is_pending &&
-          bytes.size() < IoRing::kReceiveBufferBytes) {
+      if (batches_receives() && !receive_.is_pending && bytes.size() < max_receive_bytes_) {
         defer_receiving();
       }
     }
@@ -106,7 +105,11 @@ class UringStream final : public SocketStream {
       return handle_failure(-result);
     }
     if (!receive_.is_pending) return resume_receiving();
-    if ((is_input_full() || batches_receives()) && !std::exchange(is_receive_cancelled_, true)) {
+    if (is_input_full() || batches_receives()) cancel_receive();
+  }
+
+  void cancel_receive() override {
+    if (receive_.is_pending && !std::exchange(is_receive_cancelled_, true)) {
       driver_.get_ring().cancel_request(receive_);
     }
   }
@@ -151,7 +154,8 @@ class UringStream final : public SocketStream {
   std::shared_ptr<FileDescriptor> socket_;
   Request<&UringStream::handle_receive> receive_{*this};
   Request<&UringStream::handle_send> send_{*this};
-  size_t discarded_bytes_ = 0;  // Received after close_transport().
+  size_t discarded_bytes_ = 0;    // Received after close_transport().
+  size_t max_receive_bytes_ = 0;  // Of each completion of the last receive.
   bool has_received_ = false;
   bool is_receive_cancelled_ = false;
   bool is_shut_down_ = false;

@@ -34,6 +34,7 @@ CqlConnection::CqlConnection(RequestServices& services, DatagramServer& datagram
       writer_(socket_, handshake_.get_startup_options(), services.metrics,
               services.options.batching_interval),
       executor_(services, socket_, handshake_, writer_) {
+  socket_.enable_input_budget();
   handshake_.get_session().poll_end_of_input = [this] {
     return socket_.get_arrived_input().has_ended;
   };

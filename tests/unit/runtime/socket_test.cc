@@ -227,6 +227,95 @@ TEST_P(SocketTest, MoreConnectionsThanReceiveBuffersAllReceive) {
   });
 }
 
+// The cores of these tests have the smallest InputBudget, of 2 MiB.
+class InputBudgetTest : public BackendTest {
+ protected:
+  static constexpr size_t kMessageBytes = 50'000;
+
+  struct Connection {
+    Socket client;
+    Socket server;
+  };
+
+  // Leaves each server with the pending receive of an idle connection.
+  static Task<> open_connections(std::span<Connection> connections) {
+    CO_ASSERT_OK_AND_ASSIGN(Listener listener, listen_on(kAnyLoopbackPort));
+    for (auto& [client, server] : connections) {
+      CO_ASSERT_OK_AND_ASSIGN(client, co_await connect_to(listener.get_address()));
+      server = Socket((co_await listener.accept_connection()).value());
+      server.enable_input_budget();
+      client.get_output().append("x");
+      CO_ASSERT_TRUE(co_await server.wait_for_input(1));
+      server.consume_input(1);
+    }
+  }
+
+  // Sends `message_` on all connections at once, and returns when each server has a part of it.
+  Task<> send_messages(std::span<Connection> connections) const {
+    for (auto& [client, server] : connections) client.get_output().append(message_);
+    for (auto& [client, server] : connections) {
+      CO_ASSERT_TRUE(co_await server.wait_for_input(1));
+      while (server.get_arrived_input().end_offset < server.get_transport_offset(kMessageBytes)) {
+        co_await sleep_for(1ms);
+      }
+    }
+  }
+
+  Task<> receive_messages(std::span<Connection> connections) const {
+    for (auto& [client, server] : connections) {
+      for (Bytes expected = message_; !expected.empty();) {
+        const size_t size = std::min<size_t>(expected.size(), 7000);
+        CO_ASSERT_TRUE(co_await server.wait_for_input(size));
+        CO_ASSERT_TRUE(server.get_input().starts_with(expected.substr(0, size)));
+        server.consume_input(size);
+        expected.remove_prefix(size);
+      }
+      EXPECT_FALSE(co_await server.wait_for_input(1, get_monotonic_time()));
+    }
+  }
+
+  Task<> check_reads_ahead(Connection& connection) const {
+    co_await send_messages({&connection, 1});
+    const MonotonicTime deadline = get_monotonic_time() + 30s;
+    while (connection.server.get_unconsumed_bytes() < kMessageBytes) {
+      CO_ASSERT_TRUE(get_monotonic_time() < deadline);
+      co_await sleep_for(1ms);
+    }
+  }
+
+ private:
+  const std::string message_ = [] {
+    std::string message(kMessageBytes, '\0');
+    std::ranges::generate(message, Random(1));
+    return message;
+  }();
+};
+INSTANTIATE_FOR_BOTH_BACKENDS(InputBudgetTest);
+
+TEST_P(InputBudgetTest, BurstOnIdleConnectionsStaysInTheKernelUntilItIsRead) {
+  run_test([&]() -> Task<> {
+    std::vector<Connection> connections(400);
+    co_await open_connections(connections);
+    co_await send_messages(connections);
+    size_t buffered_bytes = 0;
+    for (auto& [client, server] : connections) buffered_bytes += server.get_unconsumed_bytes();
+    // The budget, the completions that precede the cancellation, and one limited receive each.
+    EXPECT_LT(buffered_bytes, 8_MiB);
+    co_await receive_messages(connections);
+    co_await check_reads_ahead(connections[0]);
+  });
+}
+
+TEST_P(InputBudgetTest, ClosedSocketsReleaseTheirPart) {
+  run_test([&]() -> Task<> {
+    std::vector<Connection> connections(200);
+    co_await open_connections(connections);
+    co_await send_messages(std::span(connections).subspan(1));
+    connections.resize(1);
+    co_await check_reads_ahead(connections[0]);
+  });
+}
+
 TEST_P(SocketTest, ReportsAddressConflictsAndRefusals) {
   run_test([]() -> Task<> {
     CO_ASSERT_OK_AND_ASSIGN(Listener listener, listen_on(kAnyLoopbackPort));

@@ -344,6 +344,26 @@ TEST_F(NodeTest, ClientInTheHandshakeCanLeaveLittleOutputUnsent) {
   });
 }
 
+// The admission queue stays empty, because the connection itself answers OPTIONS.
+TEST_F(NodeTest, ManyClientsThatDoNotReadShareOneInputBudget) {
+  constexpr size_t kConnectionCount = 40;
+  ByteBuffer requests;
+  while (requests.size() < 1_MiB) protocol::append_options_frame(requests, 0);
+  start_nodes(1);
+  run_client([&]() -> Task<> {
+    std::vector<Socket> sockets(kConnectionCount);
+    for (Socket& socket : sockets) socket = co_await open_connection();
+    for (Socket& socket : sockets) socket.get_output().append(requests);
+    co_await sleep_for(2s);
+    size_t sent_bytes = 0;
+    for (const Socket& socket : sockets) sent_bytes += requests.size() - socket.get_unsent_bytes();
+    // The network's window is 256 KiB, and an unlimited socket reads as much ahead.
+    EXPECT_LT(sent_bytes, kConnectionCount * 256_KiB + 5_MiB);
+    Socket other_socket = co_await open_connection();
+    EXPECT_TRUE(co_await execute_query(other_socket, kLocalQuery));
+  });
+}
+
 class WaitingStatementTest : public NodeTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(WaitingStatementTest, DelaysNoLookupOfAnyConnection) {
