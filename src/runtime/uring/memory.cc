@@ -136,6 +136,18 @@ void* allocate_aligned_block(size_t size, size_t alignment) {
                                : allocate_from_bound_heap(size, alignment);
 }
 
+// The pages of the cache and of mimalloc's medium size classes are spans of 256 or 512 KiB. Once an
+// I/O buffer with a span of another size is freed, such a page takes its address and leaves a
+// remainder that stays unused. Returns a size for which the span is a multiple of 256 KiB.
+size_t round_up_to_span(size_t size, size_t alignment) {
+  constexpr size_t kMaxMediumBytes = 128_KiB;
+  constexpr size_t kSpanBytes = 256_KiB;
+  const size_t padded_size = size + alignment;
+  // mimalloc rounds larger blocks itself.
+  if (padded_size <= kMaxMediumBytes || padded_size >= 2 * kSpanBytes) return size;
+  return align_up(padded_size, kSpanBytes) - alignment;
+}
+
 void* count_allocation(void* memory, size_t size) {
   WIDECORE_ASSERT(memory != nullptr, "out of memory: size={}", size);
   add_allocated_bytes(static_cast<int64_t>(mi_usable_size(memory)));
@@ -160,12 +172,14 @@ using widecore::allocate_aligned_block;
 using widecore::allocate_block;
 using widecore::count_allocation;
 using widecore::free_allocation;
+using widecore::round_up_to_span;
 
 void* operator new(size_t size) { return count_allocation(allocate_block(size), size); }
 void* operator new[](size_t size) { return operator new(size); }
 void* operator new(size_t size, const std::nothrow_t&) noexcept { return operator new(size); }
 void* operator new[](size_t size, const std::nothrow_t&) noexcept { return operator new(size); }
 void* operator new(size_t size, std::align_val_t alignment) {
+  size = round_up_to_span(size, static_cast<size_t>(alignment));
   // mimalloc 2.0.9 wrongly assumes that a block is aligned if its size is a multiple of
   // `alignment`.
   return count_allocation(allocate_aligned_block(size | 1, static_cast<size_t>(alignment)), size);

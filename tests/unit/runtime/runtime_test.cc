@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "runtime/aligned_buffer.h"
 #include "runtime/file.h"
 #include "runtime/metrics.h"
 #include "runtime/process.h"
@@ -161,6 +162,32 @@ TEST(RuntimeTest, AllocationWithinTheBudgetIsCountedAndCausesNoPageFaults) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(_exit(run_runtime({.memory_bytes_per_core = 256_MiB}, fill_heap_repeatedly).value()),
               testing::ExitedWithCode(0), "");
+}
+
+// Fills 92% of the budget with pages like the cache's, half of them at the addresses of freed
+// buffers like the commit log's. Returns 0 if all are in the arena.
+Task<int> fill_heap_between_io_buffers() {
+  constexpr size_t kPageBytes = 256_KiB;
+  constexpr size_t kBufferCount = 8;
+  const long faults_before = count_page_faults();
+  std::vector<std::vector<char>> pages;
+  while (pages.size() * kPageBytes < 236_MiB) {
+    std::vector<AlignedBuffer> buffers;
+    for (size_t index = 0; index < kBufferCount; ++index) {
+      buffers.emplace_back(256_KiB);
+      pages.emplace_back(kPageBytes);
+    }
+    buffers.clear();
+    for (size_t index = 0; index < kBufferCount; ++index) pages.emplace_back(kPageBytes);
+  }
+  co_return count_page_faults() - faults_before < 100 ? 0 : 1;
+}
+
+TEST(RuntimeTest, FreedIoBuffersLeaveNoUnusableMemory) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(
+      _exit(run_runtime({.memory_bytes_per_core = 256_MiB}, fill_heap_between_io_buffers).value()),
+      testing::ExitedWithCode(0), "");
 }
 #endif
 
