@@ -128,22 +128,30 @@ def empty_node(start_cluster: StartCluster) -> Iterator[Node]:
     check_peak_memory(cluster.nodes[0])
 
 
-def send_during_pause(node: Node, connections: list[RawConnection], frames: list[Frame]) -> None:
-    """All requests arrive before the first response."""
-    with pause_node(node):
-        for connection in connections:
-            connection.socket.sendall(b"".join(frame.encode() for frame in frames))
+def send_frames(connections: list[RawConnection], frames: list[Frame]) -> None:
+    for connection in connections:
+        connection.socket.sendall(b"".join(frame.encode() for frame in frames))
 
 
-def check_responses(connections: list[RawConnection], count: int, min_size: int) -> None:
+def exchange_burst(
+    node: Node, connections: list[RawConnection], frames: list[Frame], min_size: int
+) -> None:
+    """All requests arrive, and all reader threads start, before the first response.
+
+    A node without output memory disconnects a client that reads nothing for 1 s.
+    """
+
     def read_responses(connection: RawConnection) -> None:
-        for _ in range(count):
+        for _ in frames:
             response = connection.read_frame()
             assert response.opcode == Opcode.RESULT, response
             assert len(response.body) > min_size
 
     with ThreadPoolExecutor(len(connections)) as executor:
-        list(executor.map(read_responses, connections))
+        with pause_node(node):
+            send_frames(connections, frames)
+            results = executor.map(read_responses, connections)
+        list(results)
 
 
 @pytest.mark.parametrize("small_read_count", [0, 100])
@@ -160,8 +168,7 @@ def test_many_large_uncached_reads(node: Node, small_read_count: int) -> None:
         for _ in range(small_read_count):
             connections[0].exchange_frame(make_execute_frame(select, [ABSENT_KEY.to_bytes(4)]))
         frames = [make_execute_frame(select, [key.to_bytes(4)], key) for key in range(depth)]
-        send_during_pause(node, connections, frames)
-        check_responses(connections, depth, size)
+        exchange_burst(node, connections, frames, size)
 
 
 def read_unpaged_results(node: Node, connection_count: int, key_count: int) -> None:
@@ -174,8 +181,7 @@ def read_unpaged_results(node: Node, connection_count: int, key_count: int) -> N
         for _ in range(100):
             connections[0].exchange_frame(make_execute_frame(select, [encode_keys([ABSENT_KEY])]))
         frame = make_execute_frame(select, [encode_keys(range(key_count))])
-        send_during_pause(node, connections, [frame])
-        check_responses(connections, 1, key_count * size)
+        exchange_burst(node, connections, [frame], key_count * size)
 
 
 def test_many_large_unpaged_results(node: Node) -> None:
@@ -191,8 +197,7 @@ def test_many_small_selections_from_large_listed_partitions(empty_node: Node) ->
         keys = [encode_keys(range(key_count))]
         connection.exchange_frame(make_execute_frame(select, keys))
         frames = [make_execute_frame(select, keys, stream) for stream in range(depth)]
-        send_during_pause(node, [connection], frames)
-        check_responses([connection], depth, key_count * 8)
+        exchange_burst(node, [connection], frames, key_count * 8)
 
 
 def test_many_connections_with_full_socket_buffers(node: Node) -> None:
@@ -201,7 +206,8 @@ def test_many_connections_with_full_socket_buffers(node: Node) -> None:
         connections = [open_connection(stack, node) for _ in range(2000)]
         query = f"SELECT v FROM ks.t WHERE k = {ABSENT_KEY}".ljust(10_000)
         frames = [make_query_frame(query, stream) for stream in range(12)]
-        send_during_pause(node, connections, frames)
+        with pause_node(node):
+            send_frames(connections, frames)
         for connection in connections:
             assert {connection.read_frame().opcode for _ in frames} == {Opcode.RESULT}
 
