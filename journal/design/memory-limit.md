@@ -61,9 +61,9 @@ The arena had the size of the budget and is resident from the start, so a node o
 which the heap's target of 90% does not need. A development build with a full cache, overloaded by `bid-lookup` for 80 s, then peaked at 509 MiB (one run).
 In a smaller budget the same room would cost a tenth of the cache or more.
 
-## An overload that still exceeds the limit
+## Thousands of connections on a contended CPU
 
-On a busy machine, `test_memory_limit.py` sometimes fails its limit of 570 MiB, mostly when 2,000 connections send at once. This is **not fixed**.
+On a busy machine, `test_memory_limit.py` sometimes exceeded its limit of 570 MiB, mostly when 2,000 connections sent at once.
 The table has the peaks after that load, with eight to twelve copies of a shortened test running together.
 
 | Version | Peaks in MiB |
@@ -75,5 +75,56 @@ The table has the peaks after that load, with eight to twelve copies of a shorte
 | The same, and the cache shrinks as soon as the heap is exhausted instead of once a second | 583, 575, 551, 593 |
 
 Three guesses were wrong or unproven. The smaller arena was blamed and reverted, and then restored. The cache's borrowing was limited to a half, which stays as headroom, without a measured gain.
-Shrinking the cache sooner changed nothing, and was dropped. The next guess is the input of the sockets: its limit follows the admission queue, which can be short while thousands of readers wait for the CPU.
-A limit on a core's unread input would test that.
+Shrinking the cache sooner changed nothing, and was dropped.
+
+### Where the bytes were
+
+A temporary build recorded the call stack of each allocation from 4 KiB on. Whenever resident memory had grown by 6 MiB, it printed the live bytes by call stack,
+and mimalloc's pages and free spans. The first failing run showed two causes, and a longer series a third.
+
+| Moment | Resident MiB | Live MiB | Largest items |
+|---|---|---|---|
+| The arena of 480 MiB first overflows, during the load | 506 | 453 | Cache 281, resident runs 124, memtables 25. **20 MiB of the arena are free spans under 256 KiB** |
+| Values of 1 MB are written and read | 548 | 465 | 38 MiB of such buffers, for which the arena has no span. 46 MiB of it are free, in spans under 1 MiB |
+| 2,000 connections send | 573 | 541 | Cache 266, **socket input 214**, queued requests 25. The ring's receive buffers are a constant 2.5 |
+
+**Socket input.** Each connection held nearly all of its 120 KB. An idle socket has a pending multishot receive, which delivers all that has arrived
+before the first completion is handled, so no flag that is read at the next receive limits it. The readers get a slice of wall time in each iteration,
+so on a contended CPU they fall behind the deliveries. `InputBudget` counts the input of a core's CQL sockets. When that reaches 1/64 of the
+memory, it cancels the pending receives, and limits the size of later ones.
+
+| Option | Verdict |
+|---|---|
+| The count alone, without the cancellation | 400 connections with 50 KB each buffered 10 MB against a budget of 2 MiB |
+| No multishot receives, or a fixed share for each socket | Rejected on paper. It slows every receive of a core with many connections |
+| The count and the cancellation, with receives of 16 KiB | Rejected on paper. 2,000 sockets would still take 32 MiB, and more while a buffer doubles |
+| **The count, the cancellation, and receives of a share of the budget while it is exhausted** | Chosen. The load of 2,000 connections no longer raises the peak |
+
+**Remainders of spans.** A batch of the commit log has 256 KiB, and so takes a span of 320 KiB with its alignment. After it was freed, a page of the cache or of
+a medium size class (256 or 512 KiB) took its address, and left 64 to 192 KiB that nothing needed. The arena thus overflowed at a live heap of 453 MiB, and
+the tests with large buffers started 20 MiB from the limit. Aligned blocks between 128 and 512 KiB now take a multiple of 256 KiB, and those remainders fell from 20 MiB to 0.
+
+- Returning freed blocks outside of the arena to the system was rejected after a measurement: their reuse costs 535 us of page faults for each MiB, instead of 12.
+- Returning the arena's free spans would split its huge pages, and a lower target for the heap would shrink the cache. Neither was built.
+
+**A race in the test.** Its 100 reader threads started after the node had resumed, the last up to 2.7 s late. The node disconnects a client that reads nothing for 1 s
+while the output memory is full. With six copies on two busy CPUs, 2 of 12 runs failed so. The threads now start during the pause, and 0 of 24 failed.
+
+### Results
+
+Peaks in MiB of the node with the full cache, in development builds, on a machine with a load average of 40 to 120 on 32 CPUs. The versions ran at the same time on the same CPUs.
+
+| Copies | Version | Runs | Above the limit | Minimum / median / maximum |
+|---|---|---|---|---|
+| The whole file, four on two CPUs | Before | 24 | 1 | 542 / 550 / 628 |
+| | The input budget alone | 6 | 0 | 548 / 553 / 566 |
+| | Both changes | 24 | 0 | 518 / 529 / 537 |
+
+The input budget alone ran in a series of its own, beside six runs of the old version, which peaked at 550 to 569. One of the 24 runs with both changes failed by the race in the test.
+The peaks of the tests with other nodes did not change.
+
+Lookups in datagrams do not pass through this code. For cached lookups over TCP, the socket functions took about 1% of the core's samples in both versions. CPU time
+per lookup differed by at most 7%, in both directions, in eight simultaneous pairs, which is the noise of that machine. An ingest with 40 MB in flight on 200 connections cost 3 to 6% more CPU time
+per write in three pairs, which may be the smaller receives.
+
+A connection still costs its one queued request, and with TLS a record before and after decryption. The same burst from 2,000 TLS clients took a node of 128 MiB to 218 MiB, against 268 before.
