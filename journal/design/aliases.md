@@ -103,4 +103,6 @@ The fault test on real processes gave all its writes two constant timestamps, wh
 
 - A write that is dated at or below the load's timestamp, and that the job's input lacks, loses to the loaded row. Only the job knows what its input had, so the manual makes this its duty.
 - A write from before the addition that has reached no quorum, as at `ONE` on a node that then died, may be missed by the measurement or by the read. The job's input can miss it too.
-- `schema.cql` and `CREATE ALIAS` carry no bound for the read table. This is also the way out if a timestamp far in the future keeps the old table in the alias.
+
+The first version also forgot the bound with `DROP ALIAS` and in a restore, which doubled as the way out after clocks had been far ahead. The bound now stays with the table, a restore raises it
+like a floor, and `reset-purge-fence` lowers one that is more than 72 hours ahead. A table option would have carried it in `schema.cql` too, but would let a copied `CREATE TABLE` set it by accident.

@@ -139,7 +139,9 @@ Task<Result<>> raise_timestamp_floors(BackupContext& context, const SnapshotMani
                         max_time, change);
     co_await yield_if_needed();
   }
-  if (change.raised_floors.empty() && change.estimated_floors.empty()) co_return Result<>();
+  if (change.raised_floors.empty() && change.estimated_floors.empty() &&
+      change.raised_missed_timestamps.empty())
+    co_return Result<>();
   co_return co_await call_replicas_with_retries(
       [&] { return context.get_services().cluster.change_schema(change); });
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/alias.h"
 #include "model/features.h"
 #include "runtime/unix_time.h"
 
@@ -45,6 +46,12 @@ void add_restored_floors(const SnapshotManifest& manifest, const TableSchema& so
   if (floor > floors.get_floor(target_id)) change.raised_floors[target_id] = floor;
   if (estimate > floors.get_estimated_floor(target_id)) {
     change.estimated_floors[target_id] = estimate;
+  }
+  // A table whose measurement was pending had only just been added.
+  if (source.max_missed_timestamp != kMissingTimestamp) {
+    change.raised_missed_timestamps[target_id] = source.max_missed_timestamp == kUnmeasuredTimestamp
+                                                     ? get_wall_microseconds()
+                                                     : source.max_missed_timestamp;
   }
 }
 

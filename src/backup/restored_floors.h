@@ -5,6 +5,7 @@
 namespace widecore::backup {
 
 // A snapshot omits purged tombstones, so the table that receives it needs their timestamp floor.
+// It also lacks the writes that `source` has missed through an alias.
 // Adds to `change` what table `target_id` of `schema` lacks of the floors of `source` in
 // `manifest`. No floor exceeds `max_time`. The origin of `manifest`, if any, must have its final
 // horizons.

@@ -164,6 +164,17 @@ bool has_unmeasured_table(const KeyspaceSchema& keyspace, const TableSchema& ali
   return find_missed_timestamps(keyspace, alias).max == kUnmeasuredTimestamp;
 }
 
+Timestamp find_max_missed_timestamp(const Schema& schema) {
+  Timestamp timestamp = kMissingTimestamp;
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (table->max_missed_timestamp == kUnmeasuredTimestamp) continue;
+      timestamp = std::max(timestamp, table->max_missed_timestamp);
+    }
+  }
+  return timestamp;
+}
+
 NameMap<std::shared_ptr<const TableSchema>> list_tables_and_aliases(
     const KeyspaceSchema& keyspace) {
   auto objects = keyspace.tables;

@@ -33,6 +33,8 @@ std::ranges::minmax_result<Timestamp> find_missed_timestamps(const KeyspaceSchem
                                                              const TableSchema& alias);
 // Whether a table of `alias` has kUnmeasuredTimestamp.
 bool has_unmeasured_table(const KeyspaceSchema& keyspace, const TableSchema& alias);
+// Returns the greatest measured TableSchema::max_missed_timestamp of all tables.
+Timestamp find_max_missed_timestamp(const Schema& schema);
 // Returns all that clients see as tables, and the batch log.
 NameMap<std::shared_ptr<const TableSchema>> list_tables_and_aliases(const KeyspaceSchema& keyspace);
 

@@ -92,7 +92,7 @@ struct TableSchema {
   // Whether an alias writes this table and has not read it yet. It purges nothing meanwhile.
   bool is_loading = false;
   // The table may lack those writes through its alias whose timestamps are at most this, because
-  // they preceded its addition. See kUnmeasuredTimestamp in model/alias.h.
+  // they preceded its addition. It outlasts the alias. See kUnmeasuredTimestamp in model/alias.h.
   Timestamp max_missed_timestamp = kMissingTimestamp;
   WIDECORE_FIELDS(keyspace, name, table_id, uuid, version, columns, partition_key_count,
                   clustering_count, static_count, next_column_id, options, legacy_key_stage,

@@ -74,6 +74,25 @@ Result<void> rename_field(CqlType& type, const Rename& rename) {
   return {};
 }
 
+std::unexpected<Error> make_unmeasured_error(const TableSchema& table) {
+  return make_error(ErrorCode::unavailable,
+                    "an alias has added table {}.{}, and a quorum of each range has yet to report "
+                    "the greatest timestamp of its earlier tables; try again later",
+                    table.keyspace, table.name);
+}
+
+// Returns the max_missed_timestamp of `table` after `change`.
+Result<Timestamp> compute_missed_timestamp(const TableSchema& table, const FloorChange& change) {
+  const Timestamp timestamp = table.max_missed_timestamp;
+  if (const auto raise = change.raised_missed_timestamps.find(table.table_id);
+      raise != change.raised_missed_timestamps.end()) {
+    if (timestamp == kUnmeasuredTimestamp) return make_unmeasured_error(table);
+    return std::max(timestamp, raise->second);
+  }
+  if (timestamp == kUnmeasuredTimestamp) return timestamp;
+  return std::min(timestamp, change.missed_timestamp_limit.value_or(timestamp));
+}
+
 // Applies one change to a copy of the schema, whose version is already that of the result.
 class SchemaEditor {
  public:
@@ -138,6 +157,7 @@ class SchemaEditor {
     ASSIGN_OR_RETURN(TableSchema table, open_table(change.target));
     RETURN_IF_ERROR(check_has_no_alias("truncate", change.target.name));
     table.table_id = schema_.next_table_id++;
+    table.max_missed_timestamp = kMissingTimestamp;
     store_table(std::move(table));
     return {};
   }
@@ -168,6 +188,9 @@ class SchemaEditor {
 
   Result<void> apply_change(const DropAlias& change) {
     ASSIGN_OR_RETURN(const auto old_alias, open_alias(change.target));
+    if (old_alias->max_missed_timestamp == kUnmeasuredTimestamp) {
+      return make_unmeasured_error(*keyspace_->tables.at(old_alias->target_tables[0]));
+    }
     for (const std::string& name : old_alias->target_tables) {
       record_alias_change(name, AliasRole::removed);
     }
@@ -237,6 +260,22 @@ class SchemaEditor {
     auto floors = std::make_shared<TimestampFloors>(*schema_.timestamp_floors);
     floors->apply_change(change, schema_);
     schema_.timestamp_floors = std::move(floors);
+    // open_keyspace() replaces the entries.
+    const auto old_keyspaces = schema_.keyspaces;
+    for (const auto& [keyspace_name, keyspace] : old_keyspaces) {
+      keyspace_ = nullptr;
+      for (const auto& [name, old_table] : keyspace->tables) {
+        ASSIGN_OR_RETURN(const Timestamp timestamp, compute_missed_timestamp(*old_table, change));
+        if (timestamp == old_table->max_missed_timestamp) continue;
+        if (keyspace_ == nullptr)
+          RETURN_IF_ERROR(open_keyspace(keyspace_name, ErrorCode::internal));
+        TableSchema table = *old_table;
+        table.max_missed_timestamp = timestamp;
+        table.alias_change_count = schema_.change_count;
+        store_table(std::move(table));
+      }
+      RETURN_IF_ERROR(finish_change());
+    }
     return {};
   }
 
@@ -343,7 +382,9 @@ class SchemaEditor {
     table.alias_change_count = schema_.change_count;
     if (role != AliasRole::still_written) table.is_loading = role == AliasRole::added;
     if (role == AliasRole::added) table.max_missed_timestamp = kUnmeasuredTimestamp;
-    if (role == AliasRole::removed) table.max_missed_timestamp = kMissingTimestamp;
+    if (role == AliasRole::removed && table.max_missed_timestamp == kUnmeasuredTimestamp) {
+      table.max_missed_timestamp = kMissingTimestamp;
+    }
     store_table(std::move(table));
   }
 
@@ -377,10 +418,7 @@ class SchemaEditor {
       record_alias_change(table_name, is_added ? AliasRole::added : AliasRole::still_written);
     }
     if (find_missed_timestamps(*keyspace_, alias).min == kUnmeasuredTimestamp) {
-      return make_error(ErrorCode::unavailable,
-                        "alias {}.{} must keep an earlier table until a quorum of each range has "
-                        "reported its greatest timestamp; repeat the statement later",
-                        keyspace_->name, name);
+      return make_unmeasured_error(*keyspace_->tables.at(names[0]));
     }
     keyspace_->aliases[name] = std::make_shared<TableSchema>(std::move(alias));
     return {};

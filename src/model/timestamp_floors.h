@@ -28,7 +28,13 @@ struct FloorChange {
   std::map<TableId, Timestamp> estimated_floors{};
   // Whether `estimated_floors` covers all tables whose estimate is pending.
   bool completes_estimation = false;
-  WIDECORE_FIELDS(raised_floors, max_floor, estimated_floors, completes_estimation)
+  // Like `raised_floors`, for TableSchema::max_missed_timestamp. The change fails with
+  // `unavailable` while that of such a table is unmeasured.
+  std::map<TableId, Timestamp> raised_missed_timestamps{};
+  // Like `max_floor`, for those that are measured.
+  std::optional<Timestamp> missed_timestamp_limit{};
+  WIDECORE_FIELDS(raised_floors, max_floor, estimated_floors, completes_estimation,
+                  raised_missed_timestamps, missed_timestamp_limit)
 };
 
 // The estimates that an upgrade to Feature::timestamp_floors has yet to commit.

@@ -215,6 +215,37 @@ def test_snapshot_of_an_alias_has_its_tables_and_its_definition(cluster: LocalCl
     assert select_rows(session, "SELECT value FROM ks.features") == [("v1",)] * 10
 
 
+@pytest.mark.parametrize("is_cluster_backup", [False, True], ids=["snapshot", "cluster_backup"])
+def test_restored_alias_refuses_the_same_late_writes(
+    cluster: LocalCluster, tmp_path: Path, is_cluster_backup: bool
+) -> None:
+    session = cluster.open_session()
+    create_keyspace(session, "ks")
+    create_alias(session)
+    session.execute("DELETE FROM features USING TIMESTAMP 30 WHERE user = 1")
+    for tables in ("v1 ALSO WRITE v2", "v2 ALSO WRITE v1", "v2"):
+        session.execute(f"ALTER ALIAS features FOR {tables}")
+    first_node = cluster.nodes[0]
+    if is_cluster_backup:
+        flags = ("--host", first_node.address, f"--location=file://{tmp_path}", "--name=saved")
+        run_widecore("backup", "create", *flags)
+        session.execute("DROP KEYSPACE ks")
+        run_widecore("backup", "restore", *flags)
+    else:
+        for node in cluster.nodes:
+            node.run_admin_command("snapshot", "--name", "saved", "--table", "ks.features")
+        session.execute("DROP KEYSPACE ks")
+        script = (first_node.data_directory / "snapshots/saved/schema.cql").read_text()
+        for statement in script.split(";")[:-1]:
+            session.execute(statement)
+        for node in cluster.nodes:
+            node.run_admin_command("restore", "--name", "saved")
+    insert = "INSERT INTO ks.features (user, feature) VALUES (1, 'f') USING TIMESTAMP {}"
+    with pytest.raises(InvalidRequest, match="is not above 30"):
+        session.execute(insert.format(30))
+    session.execute(insert.format(31))
+
+
 def test_grants_on_an_alias_outlast_its_tables(
     start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
 ) -> None:

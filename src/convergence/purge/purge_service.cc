@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
+#include "model/alias.h"
 #include "model/features.h"
 #include "runtime/cross_core.h"
 #include "runtime/file.h"
@@ -394,7 +395,15 @@ Task<Result<bool>> PurgeService::reset_cutoffs() {
     epoch = std::max({epoch, state.get_reset().epoch, state.get_max_epoch(kMinToken, kMaxToken)});
   }
   const Timestamp max_floor = metadata->get_schema().timestamp_floors->get_max_floor();
-  if (!has_future_cutoff && max_floor < get_wall_microseconds()) co_return false;
+  const bool has_wrong_missed_timestamp =
+      find_max_missed_timestamp(metadata->get_schema()) >
+      get_wall_microseconds() + to_microseconds(kMaxTimestampLead + options_.margin);
+  if (has_wrong_missed_timestamp) {
+    CO_RETURN_IF_ERROR(co_await cores_[0].cluster->change_schema(
+        FloorChange{.missed_timestamp_limit = get_wall_microseconds()}));
+  }
+  if (!has_future_cutoff && max_floor < get_wall_microseconds())
+    co_return has_wrong_missed_timestamp;
   const WallSeconds cutoff_time = subtract_saturating(get_wall_seconds(), options_.margin);
   const WallSeconds horizon_time = subtract_saturating(cutoff_time, options_.margin);
   if (const Timestamp limit = to_microseconds(horizon_time * 1s); max_floor > limit) {

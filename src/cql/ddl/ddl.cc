@@ -27,34 +27,36 @@ Result<> check_renamed_type_is_unused(const Schema& schema, const SchemaChange& 
   return {};
 }
 
+bool defines_alias(const SchemaChange& change) {
+  return std::holds_alternative<CreateAlias>(change) || std::holds_alternative<AlterAlias>(change);
+}
+
 // An alias refuses the writes whose timestamps all of its tables may have missed. A change must not
 // extend that to writes with the present time.
 Result<> check_alias_stays_writable(const Schema& schema, const SchemaChange& change,
                                     std::optional<Timestamp> client_timestamp) {
-  const auto* alteration = std::get_if<AlterAlias>(&change);
-  if (alteration == nullptr) return {};
+  if (!defines_alias(change)) return {};
   const Result<Schema> new_schema = apply_schema_change(schema, change);
   if (!new_schema) return {};
-  const QualifiedName& target = alteration->target;
+  const QualifiedName target = find_change_target(change).value();
   const auto find_limit = [&](const Schema& version) {
     const KeyspaceSchema& keyspace = *version.find_keyspace(target.keyspace);
-    return find_missed_timestamps(keyspace, *keyspace.aliases.at(target.name)).min;
+    const auto alias = keyspace.find_table_or_alias(target.name);
+    return alias ? find_missed_timestamps(keyspace, *alias).min : kMissingTimestamp;
   };
   const Timestamp limit = find_limit(*new_schema);
   const Timestamp now = std::max(get_wall_microseconds(), client_timestamp.value_or(0));
   if (limit <= std::max(now, find_limit(schema))) return {};
   return make_error(ErrorCode::invalid_argument,
-                    "alias {}.{} must keep its earlier table for {} more seconds: only that table "
-                    "has the writes with timestamps up to {}, which must override older ones",
+                    "alias {}.{} must write an earlier table for {} more seconds: the named tables "
+                    "have missed writes with timestamps up to {}, which must override older ones",
                     target.keyspace, target.name, (limit - now) / 1'000'000 + 1, limit);
 }
 
 // The SetMissedTimestamp of an added table normally follows within milliseconds. The alias is
 // correct without it, but its writes are slower, and it cannot remove its earlier tables.
 Task<> wait_for_measurement(const cluster::ClusterService& cluster, const SchemaChange& change) {
-  if (!std::holds_alternative<CreateAlias>(change) && !std::holds_alternative<AlterAlias>(change)) {
-    co_return;
-  }
+  if (!defines_alias(change)) co_return;
   const QualifiedName target = find_change_target(change).value();
   const auto is_pending = [&] {
     const Schema& schema = cluster.get_metadata()->get_schema();

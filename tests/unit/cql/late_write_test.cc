@@ -1,6 +1,7 @@
 // Writes through an alias whose timestamps precede data that an added table has missed.
 #include <gmock/gmock.h>
 
+#include "convergence/purge/purge_service.h"
 #include "model/alias.h"
 #include "runtime/unix_time.h"
 #include "unit/cql/query_fixture.h"
@@ -227,6 +228,34 @@ TEST_F(LateWriteTest, DeletionFromAFastClockHidesWritesUntilItsTimestamp) {
   EXPECT_EQ(select_rows("SELECT c FROM a WHERE k = 1"), "3");
 }
 
+TEST_F(LateWriteTest, RefusalOutlastsTheAliasUntilTheTableIsTruncated) {
+  execute_statements({kPartitionDeletion, "ALTER ALIAS a FOR v1 ALSO WRITE v2",
+                      "ALTER ALIAS a FOR v2 ALSO WRITE v1", "DROP ALIAS a",
+                      "CREATE ALIAS a FOR v2"});
+  EXPECT_THAT(execute_refused(kLateInsert), HasSubstr("is not above 30"));
+  execute_statements({"DROP ALIAS a", "TRUNCATE v2", "CREATE ALIAS a FOR v2", kLateInsert});
+}
+
+TEST_F(LateWriteTest, ResetOfThePurgeFenceLowersOnlyATimestampThatNoRightClockAllows) {
+  const auto reset_fence = [&] {
+    return simulation_.run_task(machine_,
+                                [&] { return get_node().get_services().purge->reset_cutoffs(); });
+  };
+  restart_processors({.max_timestamp_lead = 1000h});
+  for (const auto& [lead, is_lowered] : {std::pair{71h, false}, {100h, true}}) {
+    execute_statements({"DROP ALIAS a", "CREATE ALIAS a FOR v1",
+                        fmt::format("DELETE FROM a USING TIMESTAMP {} WHERE k = 1",
+                                    get_time() + to_microseconds(lead)),
+                        "ALTER ALIAS a FOR v1 ALSO WRITE v2", "DROP ALIAS a"});
+    EXPECT_THAT(execute_refused("CREATE ALIAS a FOR v2"), HasSubstr("more seconds"));
+    EXPECT_EQ(reset_fence().value(), is_lowered);
+    ASSERT_EQ(send_query("CREATE ALIAS a FOR v2").has_value(), is_lowered);
+    execute_statements({"CREATE ALIAS IF NOT EXISTS a FOR v1"});
+  }
+  execute_statements({"INSERT INTO a (k, c) VALUES (1, 1)"});
+  EXPECT_EQ(select_rows("SELECT c FROM v2"), "1");
+}
+
 TEST_F(LateWriteTest, OnlyALateWriteReads) {
   execute_statements({"DELETE FROM a WHERE k = 1", "ALTER ALIAS a FOR v1 ALSO WRITE v2"});
   const auto count_reads = [&] { return read_metric("widecore_coordinator_reads_total"); };
@@ -253,7 +282,7 @@ TEST_F(LateWriteTest, CopiesSeveralPagesUpToTheSizeLimit) {
   EXPECT_EQ(select_rows("SELECT c FROM v2"), "5; 6; 7; 8; 9");
 }
 
-TEST_F(LateWriteTest, MeasurementOfAnEarlierDefinitionIsRefused) {
+TEST_F(LateWriteTest, ChangesThatNeedTheMeasurementWaitForIt) {
   const QualifiedName name{"test", "a"};
   const auto alter_alias = [&](const Schema& schema, std::vector<QualifiedName> tables) {
     return apply_schema_change(schema, AlterAlias{name, std::move(tables)});
@@ -261,6 +290,12 @@ TEST_F(LateWriteTest, MeasurementOfAnEarlierDefinitionIsRefused) {
   const Schema added = alter_alias(get_metadata()->get_schema(), {{"", "v1"}, {"", "v2"}}).value();
   const Schema switched = alter_alias(added, {{"", "v2"}, {"", "v1"}}).value();
   EXPECT_EQ(get_error_code(alter_alias(switched, {{"", "v2"}})), ErrorCode::unavailable);
+  const TableId table_id = switched.find_table("test", "v2")->table_id;
+  for (const SchemaChange& change :
+       {SchemaChange(DropAlias{name}),
+        SchemaChange(FloorChange{.raised_missed_timestamps = {{table_id, 9}}})}) {
+    EXPECT_EQ(get_error_code(apply_schema_change(switched, change)), ErrorCode::unavailable);
+  }
   EXPECT_EQ(get_error_code(
                 apply_schema_change(switched, SetMissedTimestamp{name, added.change_count, 7})),
             ErrorCode::conflict);
