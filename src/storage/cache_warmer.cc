@@ -9,8 +9,11 @@
 namespace widecore::storage {
 namespace {
 
-// The value is a string of items: a partition key, and the group component count of its reads.
-constexpr RecordFormat kFileFormat{"WCHOTKEY", 1};
+// The value has a string of items for each read count. An item is a partition key, and the group
+// component count of its reads.
+constexpr RecordFormat kFileFormat{"WCHOTKEY", 2};
+// The value is a single string of items.
+constexpr RecordFormat kFormatWithoutReadCounts{kFileFormat.magic, 1};
 constexpr size_t kConcurrentLoadCount = 4;
 // The limits of the file, in bytes and as a part of the store's memory.
 constexpr size_t kMaxPeriodicFileBytes = 1_MiB;
@@ -20,12 +23,22 @@ constexpr size_t kFinalFileMemoryDivisor = 128;
 // Of a large partition, only the start or the group heads are loaded.
 constexpr uint32_t kLoadByteLimit = 16_KiB;
 constexpr size_t kBucketsPerWarmUpStep = 64;
+// It shortens a rolling restart on busy disks. More makes reads late, as measured in
+// journal/design/rolling-restart.md.
+constexpr double kOverdueLoadBacklog = 0.25;
 
 ReadCommand make_load_command(PartitionKey key, uint8_t group_component_count) {
   return {.key = key,
           .slice = {.group_component_count = group_component_count},
           .byte_limit = kLoadByteLimit,
           .now = get_wall_seconds()};
+}
+
+Result<std::vector<Bytes>> parse_items_by_read_count(Bytes contents, std::string_view path) {
+  if (const Result<Bytes> items = unseal_record<Bytes>(kFormatWithoutReadCounts, contents, path)) {
+    return std::vector{*items};
+  }
+  return unseal_record<std::vector<Bytes>>(kFileFormat, contents, path);
 }
 
 }  // namespace
@@ -85,6 +98,7 @@ Task<> CacheWarmer::run_warm_up(TableWarmUp& warm_up) {
 Task<> CacheWarmer::run_loop(Duration save_interval) {
   co_await load_saved_keys();
   is_loaded_.set();
+  load_backlog_.set_backlog(0);
   for (uint64_t saved_read_count = 0;;) {
     co_await sleep_for(save_interval);
     const uint64_t read_count = read_path_.get_hit_count();
@@ -95,6 +109,8 @@ Task<> CacheWarmer::run_loop(Duration save_interval) {
 
 Task<> CacheWarmer::wait_until_loaded(MonotonicTime deadline) {
   co_await is_loaded_.wait_until(deadline);
+  // An earlier backlog would add to the reads of the peers, which still serve this node's keys.
+  if (!is_loaded()) load_backlog_.set_backlog(kOverdueLoadBacklog);
 }
 
 Task<> CacheWarmer::save_keys_before_exit() {
@@ -114,23 +130,29 @@ size_t CacheWarmer::get_periodic_file_bytes() const {
 Task<> CacheWarmer::load_saved_keys() {
   const Result<ByteBuffer> contents = co_await read_whole_file(path_);
   if (!contents) co_return;
-  const Result<Bytes> items = unseal_record<Bytes>(kFileFormat, *contents, path_);
+  const Result<std::vector<Bytes>> items = parse_items_by_read_count(*contents, path_);
   if (!items) {
     log_warning("starting with an empty row cache: {}", items.error().message);
     co_return;
   }
-  ByteReader keys(*items);
-  WaitGroup loads;
-  for (size_t count = 0; count < kConcurrentLoadCount; ++count) loads.spawn(load_partitions(keys));
-  co_await loads.wait();
+  for (size_t read_count = std::min<size_t>(items->size(), CachePolicy::kMaxReadCount + 1);
+       read_count-- != 0;) {
+    ByteReader keys((*items)[read_count]);
+    WaitGroup loads;
+    for (size_t count = 0; count < kConcurrentLoadCount; ++count) {
+      loads.spawn(load_partitions(keys, read_count));
+    }
+    co_await loads.wait();
+  }
 }
 
-Task<> CacheWarmer::load_partitions(ByteReader& keys) {
+Task<> CacheWarmer::load_partitions(ByteReader& keys, uint8_t read_count) {
   while (!keys.is_at_end()) {
     const PartitionKey key = read_partition_key(keys);
     const ReadCommand command = make_load_command(key, keys.read_byte());
     if (keys.has_failed()) continue;
     co_await load_partition_(command);
+    cache_.raise_read_count(cache_.hash_key(key), read_count);
     co_await yield_if_needed();
   }
 }
@@ -149,13 +171,14 @@ Task<Result<>> CacheWarmer::write_keys(size_t max_file_bytes) {
     append_partition_key(items, use.key);
     items.push_back(static_cast<char>(use.group_component_count));
   });
-  // The last item may be cut off, which the reader tolerates.
-  ByteBuffer items;
-  for (const ByteBuffer& part : std::views::reverse(items_by_read_count)) {
-    items.append(part.view().substr(0, max_file_bytes - items.size()));
-    co_await yield_if_needed();
+  // The last item of a string may be cut off, which the reader tolerates.
+  std::vector<Bytes> saved_items(items_by_read_count.size());
+  size_t remaining_bytes = max_file_bytes;
+  for (size_t read_count = saved_items.size(); read_count-- != 0;) {
+    saved_items[read_count] = items_by_read_count[read_count].view().substr(0, remaining_bytes);
+    remaining_bytes -= saved_items[read_count].size();
   }
-  const ByteBuffer contents = seal_record(kFileFormat, items);
+  const ByteBuffer contents = seal_record(kFileFormat, saved_items);
   co_return co_await replace_file(path_, contents);
 }
 

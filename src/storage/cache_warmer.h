@@ -3,14 +3,15 @@
 #include <functional>
 
 #include "runtime/clock.h"
+#include "runtime/scheduling/backlog.h"
 #include "runtime/synchronization.h"
 #include "storage/memory/row_cache.h"
 #include "storage/read_path.h"
 
 namespace widecore::storage {
 
-// Reloads the row cache after a restart, from a periodically saved list of its most used keys. The
-// file holds no data, so an old or damaged one costs only cache hits.
+// Reloads the row cache after a restart, from a periodically saved list of its most used keys and
+// their read counts. The file holds no data, so an old or damaged one costs only cache hits.
 // Ownership: one core, until the process ends.
 class CacheWarmer {
  public:
@@ -27,7 +28,10 @@ class CacheWarmer {
 
   // Loads the saved keys, and then saves the most used ones every `save_interval`. Never returns.
   Task<> run_loop(Duration save_interval);
+  // If `deadline` passes, the rest of the load is more urgent, because the next planned stop of a
+  // peer waits for it.
   Task<> wait_until_loaded(MonotonicTime deadline);
+  bool is_loaded() const { return is_loaded_.is_set(); }
   // Saves more keys than run_loop() does. It may stall the core for milliseconds.
   Task<> save_keys_before_exit();
   // Removes the keys of deleted partitions from the cache and from the file.
@@ -45,7 +49,7 @@ class CacheWarmer {
   Task<Result<>> write_keys(size_t max_file_bytes);
   Task<> save_keys(size_t max_file_bytes);
   Task<> load_saved_keys();
-  Task<> load_partitions(ByteReader& keys);
+  Task<> load_partitions(ByteReader& keys, uint8_t read_count);
 
   const PartitionLoader load_partition_;
   const ReadPath& read_path_;
@@ -53,6 +57,7 @@ class CacheWarmer {
   const std::string path_;
   const size_t memory_bytes_;  // Of the store.
   Event is_loaded_;
+  BacklogReporter load_backlog_{SchedulingClass::scan};
   Semaphore save_mutex_{1};
 };
 

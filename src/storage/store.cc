@@ -587,6 +587,8 @@ Task<> Store::wait_for_warm_cache(MonotonicTime deadline) {
   return components_.cache_warmer.wait_until_loaded(deadline);
 }
 
+bool Store::is_cache_warm() const { return components_.cache_warmer.is_loaded(); }
+
 Task<uint64_t> Store::warm_table(TableId source_table_id, TableId table_id) {
   return components_.cache_warmer.warm_table(source_table_id, table_id);
 }

@@ -125,8 +125,10 @@ class Store {
   // Saves the keys that the next start loads into the cache. It may stall the core, so call it
   // after draining. The most used keys are also saved periodically.
   Task<> save_cache_keys();
-  // Completes when the saved keys are loaded, or at `deadline`, after which loading continues.
+  // Completes when the saved keys are loaded, or at `deadline`, after which loading continues with
+  // a higher priority.
   Task<> wait_for_warm_cache(MonotonicTime deadline);
+  bool is_cache_warm() const;
   // See CacheWarmer::warm_table().
   Task<uint64_t> warm_table(TableId source_table_id, TableId table_id);
   // See RowCache::reset_read_counts().

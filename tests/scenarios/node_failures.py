@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import AbstractContextManager
 
 from faults.injection import block_links, list_links_between, pause_node
-from harness.cluster import Node, wait_until
+from harness.cluster import Node, run_widecore, wait_until
 from scenarios.context import Context, Options, Scenario
 from scenarios.monitor import Metrics, fetch_metrics
 from scenarios.report import MAX_LATE_SHARE, Check, Recording, check_holds
@@ -23,6 +23,7 @@ MIN_DRAIN_SPEEDUP = 5  # 180 s after an outage of 900 s.
 # The pending records of a healthy node include those whose delivery is not yet confirmed.
 CONFIRMATION_DELAY_S = 8
 CATCH_UP_TIMEOUT_S = 1800
+READY_TIMEOUT_S = 300
 PROGRESS_INTERVAL_S = 20
 PROGRESS_COUNTERS = {
     "replayed": "catch_up_replayed_writes_total",
@@ -98,10 +99,22 @@ def make_fault_scenario(inject: Callable[[Node], AbstractContextManager[None]]) 
     return Scenario(run_event, check_targets=check_node_failure, list_bench_options=list_options)
 
 
+def wait_until_ready(context: Context, node: Node) -> None:
+    def is_ready() -> bool:
+        return not run_widecore(
+            "admin", "--host", node.address, "check-ready", check=False
+        ).returncode
+
+    with context.measure_duration("start_to_ready_s"):
+        wait_until(is_ready, f"node {node.number} is ready", READY_TIMEOUT_S)
+
+
 def restart_all_nodes(context: Context) -> None:
+    """Follows "Restart by hand" of the manual."""
     for node in context.cluster.nodes:
         context.cluster.stop_node_safely(node)
         start_node(context, node)
+        wait_until_ready(context, node)
     wait_for_catch_up(context)
 
 

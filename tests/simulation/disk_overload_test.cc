@@ -109,6 +109,26 @@ TEST_P(DiskOverloadTest, RollingRestartMakesFewReadsLate) {
   EXPECT_EQ(current.failure_count, 0);
 }
 
+TEST_P(DiskOverloadTest, StoppingNodeKeepsServingRarelyReadKeys) {
+  requests_per_second = 3600;
+  run_period(1s);
+  const auto count_own_disk_reads = [&] {
+    const auto read_counter = [&] {
+      return cluster.read_metric(kFaultyNode, "widecore_sstable_disk_reads_total");
+    };
+    const double initial_count = read_counter();
+    simulation.run_for(500ms);
+    return read_counter() - initial_count;
+  };
+  const double healthy_count = count_own_disk_reads();
+  cluster.terminate_node(kFaultyNode);
+  // The handover lasts 5 s, in which few of the keys that are not hot are read twice.
+  simulation.run_for(4500ms);
+  const double final_count = count_own_disk_reads();
+  fmt::print("disk reads: {} healthy, {} at the end of the handover\n", healthy_count, final_count);
+  EXPECT_GT(final_count, healthy_count / 3);
+}
+
 INSTANTIATE_TEST_SUITE_P(Routings, DiskOverloadTest, testing::Bool());
 
 class BoundedConcurrencyTest : public LookupFixture {

@@ -69,9 +69,9 @@ bool ReadRelay::should_forward_read(const ReplicaMap& replica_map, const Partiti
   // that needs no peer must not wait for one, because the isolation may still last.
   if (local_replica_.is_rejoining() && required_count > 1)
     return connected_count >= required_count - 1;
-  const LocalScore& score = local_replica_.get_score();
+  LocalScore& score = local_replica_.get_score();
   return (score.get_read_ramp().excludes_key(token, get_cached_time()) ||
-          score.is_handed_over(token)) &&
+          score.should_hand_over_read(token)) &&
          has_current_replica && connected_count >= required_count;
 }
 

@@ -81,7 +81,7 @@ class LocalReplica final : private storage::WriteListener {
   Result<> validate_ownership(Token token) const;
 
   LookupLoadMonitor& get_lookup_load_monitor() { return lookup_load_; }
-  const LocalScore& get_score() const { return score_; }
+  LocalScore& get_score() const { return score_; }
   // While this core lacks many writes, has not compacted them, or syncs them slowly, other replicas
   // serve its reads.
   bool is_behind() const { return score_.get_read_ramp().excludes_all_keys(get_cached_time()); }

@@ -59,7 +59,7 @@ void ReadHandler::handle_read(const rpc::Responder& responder, Bytes payload) {
     }
     // After an answer without data, it reads its own storage only for this key.
     if (request.mode == ReadMode::tracked_data &&
-        local_replica_.get_score().is_handed_over(key.token)) {
+        local_replica_.get_score().should_hand_over_read(key.token)) {
       return responder.send_response([](ByteBuffer&) {});
     }
     metrics_.replica_reads.increment();

@@ -15,6 +15,9 @@ constexpr Duration kLimitsLifetime = 100ms;
 // After a pause of the process, the requests that were in flight make its disk look slow.
 constexpr Duration kMinSuspectDuration = 5ms;
 
+// With 250,000 keys read during a handover, a tenth of the first reads look like repeated ones.
+constexpr size_t kHandoverFilterBitCount = 2 * 1_MiB;
+
 struct DiskLatencyResponse {
   Duration cold_read{};
   Duration cold_write{};
@@ -49,10 +52,20 @@ void LocalScore::record_lag() {
 
 Task<> LocalScore::hand_over_reads(Duration duration) {
   const MonotonicTime start_time = get_monotonic_time();
+  was_read_in_handover_.resize(kHandoverFilterBitCount);
   while (handover_step_ < kHandoverStepCount) {
     ++handover_step_;
     co_await sleep_until(start_time + duration * handover_step_ / kHandoverStepCount);
   }
+}
+
+// A key's first read stays here. Most such keys are not read again soon, and another replica needs
+// several disk reads for each. The low bits of a token are independent of its replicas and core.
+bool LocalScore::record_handover_read(Token token) {
+  auto was_read = was_read_in_handover_[token & (kHandoverFilterBitCount - 1)];
+  const bool is_repeated = was_read;
+  was_read = true;
+  return is_repeated && (token & (kHandoverStepCount - 1)) < handover_step_;
 }
 
 LocalScore::DiskDelays LocalScore::estimate_local_delays() const {

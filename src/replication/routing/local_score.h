@@ -35,13 +35,14 @@ class LocalScore {
            LatencyTracker::kColdFactor * miss_queue_.get_longest_wait(now);
   }
 
-  // Before a planned stop: moves the reads to other replicas, one part of the keys after another,
-  // so that their caches warm up without a surge of disk reads. It is not undone.
+  // Before a planned stop: moves the reads of frequently read keys to other replicas, one part of
+  // the keys after another, so that their caches warm up without a surge of disk reads. It is not
+  // undone. See journal/design/rolling-restart.md.
   Task<> hand_over_reads(Duration duration);
   bool is_handing_over() const { return handover_step_ != 0; }
-  // The low bits of a token are independent of its replicas and core.
-  bool is_handed_over(Token token) const {
-    return (token & (kHandoverStepCount - 1)) < handover_step_;
+  // Call once for each read. Returns whether another replica should serve it.
+  bool should_hand_over_read(Token token) {
+    return is_handing_over() && record_handover_read(token);
   }
 
   // Call while this core lacks many writes.
@@ -62,6 +63,7 @@ class LocalScore {
     Duration any_read{};
   };
 
+  bool record_handover_read(Token token);
   DiskDelays estimate_local_delays() const;
   bool is_disk_suspect() const;
   Task<> compare_disks();
@@ -80,6 +82,7 @@ class LocalScore {
   MonotonicTime limits_expiry_time_;
   bool is_comparing_ = false;
   int handover_step_ = 0;
+  std::vector<bool> was_read_in_handover_;  // By the low bits of a token.
   Counter& slow_comparisons_ =
       register_counter("widecore_replica_slow_disk_comparisons_total",
                        "Comparisons in which the core's disk was much slower than its peers'.");

@@ -31,6 +31,7 @@ constexpr Duration kLogStallTimeout = 5s;
 constexpr std::string_view kMetadataSubject = "schema and membership changes";
 // The timestamps of writes come from the clocks of clients and nodes, and the highest one wins.
 constexpr Duration kMaxClockSkew = 1s;
+constexpr std::string_view kCacheLoadProblem = "is loading its cache";
 constexpr uint64_t kMinFreeDiskPercent = 10;
 
 struct NodeHealth {
@@ -41,8 +42,9 @@ struct NodeHealth {
   bool can_save_metadata = true;
   std::set<NodeId> unreachable_ids;  // Of HealthQuery::pinged_ids.
   bool has_low_disk_space = false;
+  bool is_loading_cache = false;
   WIDECORE_FIELDS(is_complete_replica, problems, version, wall_microseconds, can_save_metadata,
-                  unreachable_ids, has_low_disk_space)
+                  unreachable_ids, has_low_disk_space, is_loading_cache)
 };
 
 struct HealthQuery {
@@ -89,6 +91,11 @@ Task<bool> is_any_core_behind(Node& node) {
   co_return std::ranges::max(co_await run_on_all_cores(is_behind)) != 0;
 }
 
+Task<bool> is_any_core_loading_cache(Node& node) {
+  const auto is_warm = [&]() -> uint8_t { return node.get_services().store->is_cache_warm(); };
+  co_return std::ranges::min(co_await run_on_all_cores(is_warm)) == 0;
+}
+
 Task<std::optional<std::string>> find_storage_problem(Node& node) {
   const std::vector<storage::StoreStatistics> stores = co_await list_store_statistics(node);
   if (std::ranges::any_of(stores, &storage::StoreStatistics::has_log_error)) {
@@ -128,6 +135,10 @@ Task<NodeHealth> assess_local_health(Node& node) {
     health.problems.push_back(
         fmt::format("has less than {}% free disk space", kMinFreeDiskPercent));
     health.has_low_disk_space = true;
+  }
+  if (health.is_complete_replica && co_await is_any_core_loading_cache(node)) {
+    health.problems.emplace_back(kCacheLoadProblem);
+    health.is_loading_cache = true;
   }
   if (const size_t count = node.get_dropped_tables().count_pending_snapshots()) {
     health.problems.push_back(fmt::format("has {} pending snapshots of dropped tables", count));
@@ -289,6 +300,15 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
   co_return groups;
 }
 
+bool shares_range(const QuorumGroups& groups, NodeId id) {
+  return std::ranges::any_of(groups, [&](const auto& entry) {
+    return entry.first != kMetadataSubject &&
+           std::ranges::any_of(entry.second, [&](const QuorumGroup& group) {
+             return std::ranges::count(group.members, id) != 0;
+           });
+  });
+}
+
 // Returns, for each node of `ids`, the others that share a group with it and that it does not
 // reach.
 Task<std::map<NodeId, std::set<NodeId>>> find_broken_links(Node& node,
@@ -331,11 +351,15 @@ Task<std::optional<std::string>> find_unreadiness_reason(Node& node, Readiness r
     co_return reason;
   if (auto problem = node.get_services().clock->find_write_problem()) co_return problem;
   // The disks of a cluster fill together, and clients still need contact points for their reads.
-  if (std::ranges::none_of(co_await list_store_statistics(node),
-                           &storage::StoreStatistics::has_log_error)) {
-    co_return std::nullopt;
+  if (std::ranges::any_of(co_await list_store_statistics(node),
+                          &storage::StoreStatistics::has_log_error)) {
+    co_return co_await find_storage_problem(node);
   }
-  co_return co_await find_storage_problem(node);
+  // Clients may use such a node, but a rolling restart must not continue.
+  if (readiness == Readiness::serves_all_ranges && co_await is_any_core_loading_cache(node)) {
+    co_return std::string(kCacheLoadProblem);
+  }
+  co_return std::nullopt;
 }
 
 void register_health_handler(Node& node) {
@@ -395,7 +419,15 @@ Task<HealthReport> assess_health(Node& node) {
     if (health.is_complete_replica && *id != metadata->get_local_node_id())
       remaining_ids.insert(*id);
     if (!health.can_save_metadata) failing_voter_ids.insert(*id);
-    const std::string address = format_ip_address(metadata->get_node(*id++).address.ip);
+    const std::string address = format_ip_address(metadata->get_node(*id).address.ip);
+    // Its disk would serve the misses of its own keys and those of this node's keys together.
+    if (health.is_loading_cache && *id != metadata->get_local_node_id() &&
+        shares_range(groups, *id)) {
+      report.stop_hazards.push_back(
+          fmt::format("the latency budget of reads, while {} {}", address, kCacheLoadProblem));
+      report.has_avoidable_hazard = true;
+    }
+    ++id;
     for (const std::string& problem : health.problems)
       report.problems.push_back(fmt::format("{} {}", address, problem));
   }

@@ -15,15 +15,15 @@ class Node;
 
 struct HealthReport {
   std::vector<std::string> problems;      // Of this node, and of those that share a range with it.
-  std::vector<std::string> stop_hazards;  // What stopping this node now would make unavailable.
+  std::vector<std::string> stop_hazards;  // What would fail if this node stopped now.
   // Whether a hazard is other than those which any stop causes: LOCAL_QUORUM with one or two
   // replicas, and LOCAL_ONE with one.
   bool has_avoidable_hazard = false;
 };
 
 enum class Readiness : uint8_t {
-  serves_all_ranges,
-  serves_clients,  // Some ranges, but not all, may wait for a down replica to verify the disk.
+  serves_all_ranges,  // It has also loaded its cache.
+  serves_clients,     // Some ranges, but not all, may wait for a down replica to verify the disk.
 };
 
 // Both run on core 0. Call the first once, after the node has joined its cluster.

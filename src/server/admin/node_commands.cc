@@ -236,15 +236,17 @@ AdminCommand make_status_command() {
 AdminCommand make_check_ready_command() {
   return {.name = "check-ready",
           .description =
-              "Fail unless this node serves clients, and has all of its data, a verified clock and "
-              "a working commit log",
+              "Fail unless this node serves clients, and has all of its data, a loaded cache, a "
+              "verified clock and a working commit log",
           .execute = execute_check_ready,
           .format_result = [](const Json&) { return std::string("The node is ready.\n"); }};
 }
 
 AdminCommand make_check_safe_to_stop_command() {
   return {.name = "check-safe-to-stop",
-          .description = "Fail unless every quorum remains available without this node",
+          .description =
+              "Fail unless every quorum remains available without this node, and its neighbors "
+              "have loaded their caches",
           .parameters =
               {{"allow_local_quorum_outage",
                 "Disregard LOCAL_QUORUM with one or two local replicas, and LOCAL_ONE with one",

@@ -13,6 +13,25 @@ class StopHazardTest : public TopologyFixture {
     const auto assess_health = [&] { return server::assess_health(*nodes_[index]); };
     return simulation_.run_task(*machines_[index], assess_health).stop_hazards;
   }
+  std::optional<std::string> find_unreadiness_reason(size_t index, server::Readiness readiness) {
+    return simulation_.run_task(*machines_[index], [&] {
+      return server::find_unreadiness_reason(*nodes_[index], readiness);
+    });
+  }
+
+  // Returns when the node serves. Its disk is so slow that it still loads its cache.
+  void restart_with_slow_cache_load(size_t index) {
+    write_all_keys(1);
+    compact_node(index);
+    for (int key = 0; key < kKeyCount; ++key) {
+      ASSERT_OK(read_partition(index, key, ConsistencyLevel::one));
+    }
+    run_on_node(index, 0, [](server::CoreServices& node) { return node.store->save_cache_keys(); });
+    DiskOptions& disk = machines_[index]->get_disk().get_options();
+    disk.device = std::make_shared<SimulatedDevice>(SimulatedDevice{1e6, 50'000});
+    restart_process(index);
+    ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(index); }, 1min));
+  }
 };
 
 TEST_F(StopHazardTest, DeadJoiningNodeCountsAsAMissingReplica) {
@@ -49,6 +68,32 @@ TEST_F(StopHazardTest, ReplicaThatIsBehindCountsAsMissing) {
   EXPECT_THAT(list_stop_hazards(0), testing::IsEmpty());
 }
 
+TEST_F(StopHazardTest, RollingRestartWaitsUntilTheCacheIsLoaded) {
+  using server::Readiness;
+  start_cluster({1, 1, 1});
+  ASSERT_NO_FATAL_FAILURE(restart_with_slow_cache_load(1));
+  EXPECT_THAT(
+      list_stop_hazards(0),
+      testing::ElementsAre("the latency budget of reads, while 10.0.0.2 is loading its cache"));
+  EXPECT_THAT(list_stop_hazards(1), testing::IsEmpty());
+  EXPECT_EQ(find_unreadiness_reason(1, Readiness::serves_all_ranges), "is loading its cache");
+  EXPECT_EQ(find_unreadiness_reason(1, Readiness::serves_clients), std::nullopt);
+  machines_[1]->get_disk().get_options().device->bytes_per_second = 1e9;
+  ASSERT_TRUE(simulation_.run_until([&] { return first_cores_[1]->store->is_cache_warm(); }, 1min));
+  EXPECT_THAT(list_stop_hazards(0), testing::IsEmpty());
+  EXPECT_EQ(find_unreadiness_reason(1, Readiness::serves_all_ranges), std::nullopt);
+}
+
+TEST_F(StopHazardTest, CacheOfAVoterWithoutACommonRangeIsNoHazard) {
+  locations_ = {{"a", "r"}, {"b", "r"}, {"b", "r"}};
+  replication_ = {.strategy = ReplicationStrategy::network_topology,
+                  .datacenter_factors = {{"b", 2}}};
+  start_cluster({1, 1, 1});
+  ASSERT_NO_FATAL_FAILURE(restart_with_slow_cache_load(1));
+  EXPECT_THAT(list_stop_hazards(0), testing::IsEmpty());
+  EXPECT_THAT(list_stop_hazards(2), testing::Contains(testing::EndsWith("is loading its cache")));
+}
+
 TEST_F(StopHazardTest, NodeThatCopiesGainedRangesIsReady) {
   start_cluster({1, 1, 1, 1});
   write_all_keys(1);
@@ -57,10 +102,7 @@ TEST_F(StopHazardTest, NodeThatCopiesGainedRangesIsReady) {
       3, 0, [&](server::CoreServices& node) { return node.cluster->change_topology(change); }));
   ASSERT_TRUE(simulation_.run_until([&] { return !has_recovered(0); }, 1min));
   machines_[3]->cut_power();
-  const auto find_reason = [&] {
-    return server::find_unreadiness_reason(*nodes_[0], server::Readiness::serves_all_ranges);
-  };
-  EXPECT_EQ(simulation_.run_task(*machines_[0], find_reason), std::nullopt);
+  EXPECT_EQ(find_unreadiness_reason(0, server::Readiness::serves_all_ranges), std::nullopt);
   EXPECT_FALSE(has_recovered(0));
 }
 

@@ -1,3 +1,5 @@
+#include "base/sealed_record.h"
+#include "support/foreground_reads.h"
 #include "unit/storage/store_test_support.h"
 
 namespace widecore::storage {
@@ -71,6 +73,55 @@ TEST_F(TableWarmUpTest, TableWithResetCountsIsEvictedFirst) {
   run_task([&] { return store_->reset_read_counts(kTestTable); });
   read_keys(kNextTable, kAllKeys);
   EXPECT_LT(count_cached_keys(kTestTable, kHotKeys), kHotKeys.count / 10);
+}
+
+class CacheReloadTest : public TableWarmUpTest {
+ protected:
+  void restart_store() {
+    run_task([&] { return store_->save_cache_keys(); });
+    ASSERT_OK(reopen_store());
+  }
+  // Returns the time that this took.
+  Duration wait_until_warm() {
+    const Duration start_time = simulation_.get_elapsed_time();
+    while (!run_task([&] { return store_->is_cache_warm(); })) simulation_.run_for(10ms);
+    return simulation_.get_elapsed_time() - start_time;
+  }
+};
+
+TEST_F(CacheReloadTest, LoadedKeysKeepTheirReadCounts) {
+  restart_store();
+  wait_until_warm();
+  for (int count = 0; count < 2; ++count) read_keys(kNextTable, kAllKeys);
+  EXPECT_GE(count_cached_keys(kTestTable, kHotKeys), kMinCachedHotKeyCount);
+}
+
+TEST_F(CacheReloadTest, LoadsAFileWithoutReadCounts) {
+  ByteBuffer items;
+  for (const std::string& key : list_keys(kHotKeys)) {
+    append_partition_key(items, make_key(key));
+    items.push_back(0);
+  }
+  const ByteBuffer contents = seal_record({"WCHOTKEY", 1}, items);
+  ASSERT_OK(run_task([&] { return replace_file("/data/hot_keys", contents); }));
+  ASSERT_OK(reopen_store());
+  wait_until_warm();
+  EXPECT_EQ(count_cached_keys(kTestTable, kAllKeys), kHotKeys.count);
+}
+
+// Late foreground reads keep the budget of background work at its floor.
+TEST_F(CacheReloadTest, LoadGetsMoreOfABusyDiskOnceItsDeadlineHasPassed) {
+  machine_.get_disk().get_options().max_latency = 4ms;
+  const auto measure_load = [&](bool has_deadline) {
+    restart_store();
+    run_task(start_foreground_reads);
+    if (has_deadline) run_task([&] { return store_->wait_for_warm_cache(get_monotonic_time()); });
+    return to_seconds(wait_until_warm());
+  };
+  const double background_seconds = measure_load(/*has_deadline=*/false);
+  const double awaited_seconds = measure_load(/*has_deadline=*/true);
+  fmt::print("background: {:.2f} s, awaited: {:.2f} s\n", background_seconds, awaited_seconds);
+  EXPECT_LT(awaited_seconds, 0.7 * background_seconds);
 }
 
 }  // namespace
