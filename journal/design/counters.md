@@ -90,22 +90,31 @@ The path of a shard grew from 21 to 33 bytes: 8 for the row set, and 4 because a
 A base hides a late version of its own counter, but not the same write's shards of other counters. Reasoning found two such cases, and no seed had either.
 
 - The write is in a replica's stalled log during the read at `ALL`. A first test with a stall of 1 s passed without a fix, because a restarting leader waits for its witnesses to sync. With 30 s it returned 11 and 101
-  instead of 111 and 101. A fold now reads twice.
-- The write is only in an image of the leader's disk, which returns after a fold on another disk. This remains, as a [known issue](../../docs/known-issues.md#wrong-answers). New groups after each loss of a disk
-  would fix it, but those never fold, so a counter would grow with each loss.
+  instead of 111 and 101.
+- The write is only in an image of the leader's disk, which returns after a fold on another disk.
+
+| Option | Verdict |
+|---|---|
+| A fold reads twice | The first fix, since removed. It covers only the stalled log |
+| New groups after each loss or rollback of a disk | They never fold, so a counter grows by 85 bytes with each loss. It also misses a rollback that no witness can detect, and an image of a peer |
+| **A leader folds only once the purge horizon has passed its start** | Chosen. Purging already ensures that no older write returns. A counter keeps one shard for each restart, and shares row sets, for 10 to 13 minutes longer, or for as long as purging is held back |
+
+By reasoning, an operator can still bring such a write past the cutoff: with a restore into the live table, with `accept-data-loss`, or by starting a superseded copy of a node that took increments at `ONE` while it was isolated. None was tried.
 
 A deletion can also separate the increments of a batch, if its timestamp is between those of their counters. One timestamp for a whole batch would need a group for each batch, and groups never fold.
+The manual defines that result. Cassandra's CQL reference guarantees nothing for a counter that is updated after its deletion.
 
 ### Checks of atomicity
 
 - `CounterSetTest` runs 1,000 random histories with deletions, floors, restarts, evictions and delayed folds, and gives each write to a replica that has missed all others.
 - On real processes, a replica that catches up at 64 KiB/s showed partial batches at `ONE` before the change, and none after it.
-- Seeds 1 to 800 with `--counters` pass. With one row set for all rows planted, seed 93 is the first that fails. Directed tests catch the five other new planted bugs.
+- Seeds 1 to 800 with `--counters` passed before folds waited for the horizon, and 1 to 600 afterwards. With one row set for all rows planted, the first to fail was 93, and then 582. Directed tests catch the five other new planted bugs.
 
 ## Costs
 
 - A cold counter costs a disk read for each increment.
 - An increment needs its leader's disk and cannot be hedged, so a stalled replica makes its increments time out.
 - The cells of a removed node stay, about 85 bytes for each counter that it led.
-- A counter that is in batches with many different rows costs a fold, two reads at `ALL` and a write, for each 9 of them.
+- Beside a dead replica, 200,000 statements on a static total and a new row each kept a rate of 4,800 to 5,200 per second, against 4,600 with all replicas, and a read took about 1 ms (`dev` build).
+- A counter that is in batches with many different rows costs a fold, a read at `ALL` and a write, for each 9 of them.
 - Tables without counters pay a few predictable branches in each write, and one in the merge of each collection element.

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "model/timestamp_floors.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::replication {
 namespace {
@@ -55,7 +56,10 @@ Task<Result<>> CounterLeader::apply_deltas(Mutation mutation, RequestOptions opt
 
 // A shard continues from its last version in the local store, so it ends when that may be lost.
 CounterWriter CounterLeader::get_writer(TableId table_id) {
-  if (std::exchange(discard_count_, store_.get_discard_count()) != discard_count_) incarnation_ = 0;
+  if (std::exchange(discard_count_, store_.get_discard_count()) != discard_count_) {
+    incarnation_ = 0;
+    incarnation_start_time_ = get_monotonic_time();
+  }
   while (incarnation_ == 0) incarnation_ = get_random()();
   // With the table id, a restore into another table brings no shards of its writers.
   return {
@@ -187,9 +191,19 @@ Task<Result<>> CounterLeader::run_round(const PartitionId& partition_id, Token t
   co_return {};
 }
 
+// A base would hide such a write in its own counter, and not in the others that the write changes.
+// After a purge round, replicas refuse its replay, and an old disk that has it is discarded.
+bool CounterLeader::has_cutoff_passed_incarnation_start(const PartitionKey& key) const {
+  const int64_t horizon =
+      local_replica_.get_purge_hooks().get_cleanup_rule(key.table_id, key.token).replicated_horizon;
+  const Duration age = get_monotonic_time() - incarnation_start_time_;
+  return horizon * 1'000'000 > get_wall_microseconds() - to_microseconds(age);
+}
+
 bool CounterLeader::can_start_fold(const ReplicaMap& replica_map, const PartitionKey& key) {
   ReplicaPlan plan;
-  return folding_partitions_.size() < kMaxConcurrentFoldCount &&
+  return has_cutoff_passed_incarnation_start(key) &&
+         folding_partitions_.size() < kMaxConcurrentFoldCount &&
          !folding_partitions_.contains({key.table_id, std::string(key.bytes)}) &&
          replica_map.get_next_placement() == nullptr &&
          directory_.plan_request(replica_map, key.token, ConsistencyLevel::all, Operation::read,
@@ -208,14 +222,10 @@ Task<> CounterLeader::run_fold(PartitionId partition, Token token, CounterSet co
   folding_partitions_.erase(partition);
 }
 
-// The blocking read repair of the first read leaves the current shards of `writer` on all replicas.
-// They have then also synced all writes of earlier processes, which the second read finds. A base
-// without such a write would hide it in this counter, and not in the others that it changes.
+// The blocking read repair leaves the current shards of `writer` on all replicas.
 Task<Result<>> CounterLeader::fold_shards(PartitionKey key, CounterSet& counters,
                                           CounterWriter writer, RequestOptions options) {
-  for (int read_index = 0; read_index < 2; ++read_index) {
-    CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/false, counters));
-  }
+  CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/false, counters));
   // A later incarnation may have chosen its generation before the repair.
   if (get_writer(key.table_id) != writer) co_return {};
   const ByteBuffer partition = co_await counters.encode_fold(writer);

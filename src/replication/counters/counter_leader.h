@@ -57,6 +57,8 @@ class CounterLeader {
   Task<Result<>> read_all_versions(const PartitionKey& key, RequestOptions options,
                                    CounterSet& counters, CounterWriter& writer);
 
+  // Whether no write of an earlier incarnation can still reach a replica of `key`.
+  bool has_cutoff_passed_incarnation_start(const PartitionKey& key) const;
   bool can_start_fold(const ReplicaMap& replica_map, const PartitionKey& key);
   Task<> run_fold(PartitionId partition, Token token, CounterSet counters, CounterWriter writer,
                   RequestOptions options);
@@ -76,6 +78,7 @@ class CounterLeader {
   std::set<PartitionId> folding_partitions_;
   SharedRowSetCache shared_row_sets_;
   uint64_t incarnation_ = 0;
+  MonotonicTime incarnation_start_time_ = get_monotonic_time();
   uint64_t discard_count_ = 0;  // Of the store, at the start of the incarnation.
 
   Counter& request_count_ = register_counter("widecore_counter_requests_total",

@@ -45,6 +45,8 @@ class CounterTest : public testing::Test {
         [&] { return std::ranges::all_of(cluster.list_active_nodes(), is_ready); }, 2min));
     simulation.run_for(1s);
   }
+  // A leader folds only once the purge horizon has passed its start.
+  void wait_for_purge_horizon() { simulation.run_for(15min); }
   void restart_node(size_t node) {
     cluster.get_machine(node).kill_process();
     cluster.start_node(node);
@@ -117,6 +119,8 @@ TEST_F(CounterTest, HasTwoCellsForEachNodeAfterAnyNumberOfRestarts) {
   constexpr int kRestartCount = 30;
   for (int restart = 0; restart < kRestartCount; ++restart) {
     const size_t node = restart % 3;
+    // The shards of several processes can await one fold.
+    if (restart < 3 || restart >= kRestartCount - 3) wait_for_purge_horizon();
     ASSERT_OK(add_delta(node, 1));
     simulation.run_for(100ms);
     if (restart % 4 == 0) ASSERT_OK(cluster.run_on_stores(node, &storage::Store::flush_memtables));
@@ -138,6 +142,7 @@ TEST_F(CounterTest, FoldsOnlyWhenAllReplicasAreUp) {
   EXPECT_EQ(count_stored_cells(0), 4);
   cluster.start_node(2);
   wait_for_all_nodes();
+  wait_for_purge_horizon();
   ASSERT_OK(add_delta(0, 1));
   simulation.run_for(1s);
   EXPECT_EQ(count_stored_cells(2), 2);
@@ -270,6 +275,7 @@ TEST_F(CounterBatchTest, StaticCounterStaysSmallThroughAnOutage) {
     }
     simulation.run_for(1s);
   };
+  wait_for_purge_horizon();
   add_rows(200);
   EXPECT_LE(count_static_cells(1), 10);
   cluster.get_machine(2).kill_process();
@@ -311,8 +317,11 @@ TEST_F(CounterBatchTest, FoldDoesNotSplitAStatementThatSyncsLate) {
   simulation.run_for(29500ms);
   ASSERT_OK(execute_query(0, make_update("a += 10", 0), one));
   wait_for_all_nodes();
+  wait_for_purge_horizon();
+  ASSERT_OK(execute_query(0, make_update("a += 10", 0)));
+  simulation.run_for(1s);
   EXPECT_EQ(cluster.read_metric(0, "widecore_counter_folds_total"), 1);
-  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(111, 101));
+  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(121, 101));
 }
 
 // Each counter has the timestamp of its first increment.
@@ -324,29 +333,67 @@ TEST_F(CounterBatchTest, DelayedDeletionRemovesOnlyTheOlderCountersOfABatch) {
   EXPECT_THAT(read_columns(2, "CAST(c AS bigint), a"), ElementsAre(1, 10));
 }
 
-// A statement's only copy is in a disk image, which returns after a fold on a replacement disk.
-TEST_F(CounterBatchTest, KnownIssueDiskImageFromBeforeAFoldBringsAPartOfABatch) {
-  const auto make_statement = [](std::string_view assignment) {
-    return make_batch({make_update(assignment, 0), make_update(assignment, 1)});
-  };
-  SimulatedMachine& leader = cluster.get_machine(0);
-  ASSERT_OK(execute_query(0, make_statement("a += 1"), all));
-  cluster.isolate_node(0);
-  for (const size_t node : {1, 2}) simulation.reset_connections(leader, cluster.get_machine(node));
-  ASSERT_OK(execute_query(0, make_statement("a += 100"), one));
-  leader.cut_power();
-  const SimulatedDisk::Snapshot image = leader.get_disk().take_snapshot();
-  leader.get_disk().wipe_contents();
-  cluster.end_isolations();
-  cluster.start_node(0);
-  wait_for_all_nodes();
-  ASSERT_OK(execute_query(0, make_update("a += 10", 0)));
-  simulation.run_for(1s);
-  leader.cut_power();
-  leader.get_disk().restore_snapshot(image);
-  cluster.start_node(0);
-  wait_for_all_nodes();
-  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(11, 101));
+// The only copy of a batch is in an image of the leader's disk. The leader increments one of its
+// counters on another disk, and then returns to the image.
+class ReturningDiskTest : public CounterBatchTest {
+ protected:
+  enum class OtherDisk : uint8_t { empty, earlier_image };
+
+  void return_to_image(OtherDisk other_disk, bool has_purge_round) {
+    const auto make_statement = [](std::string_view assignment) {
+      return make_batch({make_update(assignment, 0), make_update(assignment, 1)});
+    };
+    SimulatedMachine& leader = cluster.get_machine(0);
+    SimulatedDisk& disk = leader.get_disk();
+    ASSERT_OK(execute_query(0, make_statement("a += 1"), all));
+    simulation.run_for(5s);
+    cluster.isolate_node(0);
+    for (const size_t node : {1, 2})
+      simulation.reset_connections(leader, cluster.get_machine(node));
+    // No witness sees a later position, so the rollback to this image is not detectable.
+    const SimulatedDisk::Snapshot earlier_image = disk.take_snapshot();
+    ASSERT_OK(execute_query(0, make_statement("a += 100"), one));
+    leader.cut_power();
+    const SimulatedDisk::Snapshot image = disk.take_snapshot();
+    if (other_disk == OtherDisk::empty) {
+      disk.wipe_contents();
+    } else {
+      disk.restore_snapshot(earlier_image);
+    }
+    cluster.end_isolations();
+    cluster.start_node(0);
+    wait_for_all_nodes();
+    for (int count = 0; count < 2; ++count) {
+      if (has_purge_round) wait_for_purge_horizon();
+      ASSERT_OK(execute_query(0, make_update("a += 10", 0)));
+    }
+    simulation.run_for(1s);
+    EXPECT_EQ(cluster.read_metric(0, "widecore_counter_folds_total"), has_purge_round ? 1 : 0);
+    leader.cut_power();
+    disk.restore_snapshot(image);
+    cluster.start_node(0);
+    wait_for_all_nodes();
+  }
+};
+
+TEST_F(ReturningDiskTest, BatchCountsAfterAnEmptyDisk) {
+  return_to_image(OtherDisk::empty, /*has_purge_round=*/false);
+  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(121, 101));
+}
+
+TEST_F(ReturningDiskTest, BatchCountsAfterAnUndetectedRollback) {
+  return_to_image(OtherDisk::earlier_image, /*has_purge_round=*/false);
+  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(121, 101));
+}
+
+TEST_F(ReturningDiskTest, BatchIsLostWholeAfterAFoldOnAnEmptyDisk) {
+  return_to_image(OtherDisk::empty, /*has_purge_round=*/true);
+  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(21, 1));
+}
+
+TEST_F(ReturningDiskTest, BatchIsLostWholeAfterAFoldOnAnEarlierImage) {
+  return_to_image(OtherDisk::earlier_image, /*has_purge_round=*/true);
+  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(21, 1));
 }
 
 class MissedIncrementTest : public CounterBatchTest {
