@@ -77,8 +77,18 @@ A write that carries a total must carry all statements in that total, unless its
 | **Shared row sets, once a group has over 16 shards** | Chosen as well, as a cache that can be dropped at any time. See below |
 
 Row sets alone have one bad case: a static total that is incremented with a new row each time gets one shard for each row until a fold. With folds it has at most 10 cells. Without them,
-3,200 statements would leave 3,200 shards, and with shared row sets they leave at most 82. A fixed size for a shared set would make the growth linear in the traffic, so its size follows the number of shards.
+3,200 statements would leave 3,200 shards, and with shared row sets they leave at most 83. A shared set is written whole in each round, so its size follows the number of cells that the round reads anyway.
 That growth ends once a set holds all rows, unless they exceed 64 KiB. It is then one shard for about 1,000 statements, for as long as the outage lasts.
+
+The first limits were 4 KiB for a statement, and as many rows as the largest counter has shards. A review ran batches of random rows beside a dead replica, which that served badly.
+The table has statements per second in three successive parts of an outage, with 4 in flight, the `dev` build and a machine load of about 100. Each is one run, so only the trends mean anything.
+
+| Batch | Before atomicity | First limits | Present limits | Log bytes for each, at the end |
+|---|---|---|---|---|
+| 5 of 200 rows | 338, 287, 189 | 143, 63, 53 | 144, 151, 181 | 11,500, against 320 before atomicity |
+| 100 of 300 rows | 298, 214, 136 | 23, 13, 11 | 247, 223, 179 | 17,200 |
+| 5 of 2,000 rows | | | 149, 106, 95 | 23,900 |
+| The static row and 1 of 10,000 | | | 201, 175, 129 | 7,400, against 122 before atomicity |
 
 Two designs for a deleted member of a row set were dropped. Sending its tombstone would bring a part of a deletion of several rows. A count of the members in each version
 detects any missing one, but a fold of the static total would then end the shards of all rows. Hashing the tombstones into the id has neither effect.
@@ -108,7 +118,8 @@ The manual defines that result. Cassandra's CQL reference guarantees nothing for
 
 - `CounterSetTest` runs 1,000 random histories with deletions, floors, restarts, evictions and delayed folds, and gives each write to a replica that has missed all others.
 - On real processes, a replica that catches up at 64 KiB/s showed partial batches at `ONE` before the change, and none after it.
-- Seeds 1 to 800 with `--counters` passed before folds waited for the horizon, and 1 to 600 afterwards. With one row set for all rows planted, the first to fail was 93, and then 582. Directed tests catch the five other new planted bugs.
+- Seeds 1 to 800 with `--counters` passed before folds waited for the horizon, and 1 to 1,100 afterwards.
+  The wait reduced the folds in 600 seeds from 5,234 to 159. With one row set for all rows planted, the first seed to fail was 93, then 582, and 217 once a read at `ONE` followed half of the writes. Directed tests catch the five other new planted bugs.
 
 ## Costs
 

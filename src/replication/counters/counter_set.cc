@@ -17,12 +17,15 @@ namespace {
 
 // A generation with more shards of one writer is ended, so that a fold can replace them.
 constexpr size_t kMaxShardsPerGeneration = 8;
-// A group with more shards is not being folded, so its statements share a row set.
+// A counter with more shards of one incarnation is not being folded, so its statements share a row
+// set.
 constexpr size_t kMaxShardsWithoutSharing = 16;
 // A larger statement never joins a shared row set, which every later write would repeat.
-constexpr size_t kMaxSharedStatementBytes = 4_KiB;
-// A shared row set is replaced after a larger write.
+constexpr size_t kMaxSharedStatementBytes = 32_KiB;
+// A shared row set is replaced after a write that exceeds both this size, and this multiple of the
+// size of the round's statements.
 constexpr size_t kMaxSharedWriteBytes = 64_KiB;
+constexpr size_t kMaxSharedWriteFactor = 8;
 
 // The cells of one counter that one node has written with one timestamp.
 struct Group {
@@ -192,7 +195,7 @@ Task<> CounterSet::add_deltas(Bytes partition) {
   if (deltas.empty()) co_return;
   if ((!has_only_deltas || deltas.front().first != deltas.back().first) &&
       partition.size() <= kMaxSharedStatementBytes) {
-    has_shareable_statement_ = true;
+    shareable_bytes_ += partition.size();
     if (shared_row_set_) {
       row_set_id = shared_row_set_->id;
       ByteBuffer& shared_deletions = shared_row_set_->deletions;
@@ -226,7 +229,7 @@ Task<> CounterSet::complete_row_sets(const TableSchema& table) {
       merge_memberships(state.memberships);
     }
   };
-  const bool uses_shared_row_set = shared_row_set_ && has_shareable_statement_;
+  const bool uses_shared_row_set = shared_row_set_ && shareable_bytes_ > 0;
   if (uses_shared_row_set) {
     for (ByteReader reader(shared_row_set_->positions); !reader.is_at_end();) {
       add_row(reader.read_sized_bytes(), std::array{Membership{shared_row_set_->id}});
@@ -250,7 +253,6 @@ Task<> CounterSet::complete_row_sets(const TableSchema& table) {
     if (uses_shared_row_set &&
         std::ranges::binary_search(memberships, shared_row_set_->id, {}, &Membership::row_set_id)) {
       append_sized_bytes(shared_row_set_->positions, position);
-      ++shared_row_count_;
     }
     co_await yield_if_needed();
   }
@@ -369,26 +371,22 @@ void CounterSet::update_shards(State& state, const CounterWriter& writer, Timest
     ++target.version;
     target.total += *delta;
   }
-  const size_t shard_count = group.shards.size() + shards.size() - stored_count;
-  max_shard_count_ = std::max(max_shard_count_, shard_count);
-  if (shards.size() > stored_count) {
-    max_grown_shard_count_ = std::max(max_grown_shard_count_, shard_count);
-    std::ranges::sort(shards);
-  }
+  std::ranges::sort(shards);
   if (!group.shards.empty() && group.shards.front().generation < generation) {
     state.fold_limit = {timestamp, generation};
     needs_fold_ = true;
   }
 }
 
-// A round reads all shards of the largest group anyway, so a shared row set may have as many rows.
-// That group then grows with the square root of the statement count, and not beyond the row count.
+// A round reads all shards of its counters anyway, so a shared row set may grow until the write has
+// half as many cells. A counter then grows with the square root of the statement count at most.
 void CounterSet::update_shared_row_set(size_t write_size) {
-  if (!has_shareable_statement_) return;
+  if (shareable_bytes_ == 0) return;
   if ((shared_row_set_ ? max_shard_count_ : max_grown_shard_count_) <= kMaxShardsWithoutSharing) {
     shared_row_set_.reset();
-  } else if (!shared_row_set_ || shared_row_count_ > max_shard_count_ ||
-             write_size > kMaxSharedWriteBytes) {
+  } else if (!shared_row_set_ || 2 * written_cell_count_ > stored_cell_count_ ||
+             write_size >
+                 std::max(kMaxSharedWriteBytes, kMaxSharedWriteFactor * shareable_bytes_)) {
     shared_row_set_ = SharedRowSet{.id = get_random()()};
   }
 }
@@ -404,17 +402,27 @@ Task<ByteBuffer> CounterSet::encode_totals(CounterWriter writer, TimestampBounds
   RowEncoder encoder;
   for (auto& [key, state] : counters_) {
     Shards shards;
+    size_t shard_count = 0;
     for (const Cell& cell : state.cells) {
       if (!is_counter_shard(cell)) continue;
       const CounterShard shard = decode_counter_shard(cell);
-      if (shard.incarnation == writer.incarnation &&
-          std::ranges::binary_search(state.memberships, shard.row_set_id, {},
+      if (shard.incarnation != writer.incarnation) continue;
+      ++shard_count;
+      if (std::ranges::binary_search(state.memberships, shard.row_set_id, {},
                                      &Membership::row_set_id)) {
         shards.emplace_back(shard, cell.liveness.timestamp);
       }
     }
+    const size_t continued_count = shards.size();
     if (state.timestamp) update_shards(state, writer, bounds, shards);
+    if (shards.size() > continued_count) {
+      shard_count += shards.size() - continued_count;
+      max_grown_shard_count_ = std::max(max_grown_shard_count_, shard_count);
+    }
+    max_shard_count_ = std::max(max_shard_count_, shard_count);
     for (const auto& [shard, timestamp] : shards) encoder.add_cell(key, timestamp, shard);
+    stored_cell_count_ += state.cells.size();
+    written_cell_count_ += shards.size();
     co_await yield_if_needed();
   }
   ByteBuffer partition = encoder.finish_partition();

@@ -103,11 +103,12 @@ class CounterSet {
   bool needs_fold_ = false;
 
   std::optional<SharedRowSet> shared_row_set_;
-  // Whether a statement has joined `shared_row_set_`, or would have joined one.
-  bool has_shareable_statement_ = false;
-  size_t shared_row_count_ = 0;
-  size_t max_shard_count_ = 0;        // Of the groups that get deltas.
-  size_t max_grown_shard_count_ = 0;  // Of those that get a new shard.
+  // Of the statements that have joined `shared_row_set_`, or would have joined one.
+  size_t shareable_bytes_ = 0;
+  size_t stored_cell_count_ = 0;
+  size_t written_cell_count_ = 0;
+  size_t max_shard_count_ = 0;        // The most that the incarnation has in one counter.
+  size_t max_grown_shard_count_ = 0;  // The same for the counters that get a new shard.
 };
 
 }  // namespace widecore::replication

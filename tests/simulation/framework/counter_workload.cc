@@ -147,6 +147,8 @@ Task<> CounterWorkload::run_request(size_t node, Duration delay) {
     text = fmt::format("BEGIN COUNTER BATCH {} APPLY BATCH", text);
   }
   co_await run_write(node, request, std::move(text));
+  // A replica may have this write before it has caught up with earlier ones.
+  if (random.draw_bool(0.5)) co_await run_read(draw_node(), partition, ConsistencyLevel::one);
 }
 
 Task<DirectReply> CounterWorkload::send_query(size_t node, std::string text,

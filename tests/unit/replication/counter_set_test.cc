@@ -277,7 +277,7 @@ TEST(CounterSetTest, WithoutFoldsShardsGrowWithTheSquareRootOfTheRowCount) {
   run_in_simulation([]() -> Task<> {
     Leader leader;
     for (uint32_t row = 1; row <= 3200; ++row) co_await leader.increment_with_static_row(row);
-    EXPECT_LE(leader.count_static_cells(), 82);
+    EXPECT_LE(leader.count_static_cells(), 83);
     EXPECT_EQ(read_total(leader.store, {kStaticRow}), 3200);
   });
 }
@@ -296,6 +296,35 @@ TEST(CounterSetTest, WithoutFoldsRepeatedRowsStopAddingShards) {
       EXPECT_EQ(read_total(leader.store, {kStaticRow}), 100 * kRowCount);
     });
   }
+}
+
+// Returns the cells of the largest counter after batches of random rows, without folds.
+Task<size_t> run_random_batches(int batch_count, size_t batch_size, uint32_t row_count) {
+  Leader leader;
+  for (int batch = 0; batch < batch_count; ++batch) {
+    std::set<CounterId> counters;
+    while (counters.size() < batch_size) {
+      counters.insert({1 + static_cast<uint32_t>(get_random().draw_below(row_count))});
+    }
+    co_await leader.run_round(
+        {make_increment(std::vector(counters.begin(), counters.end()), 1, 1)});
+  }
+  size_t max_cell_count = 0;
+  for (uint32_t row = 1; row <= row_count; ++row) {
+    max_cell_count = std::max(max_cell_count, list_live_cells(leader.store, {row}).size());
+  }
+  co_return max_cell_count;
+}
+
+TEST(CounterSetTest, WithoutFoldsBatchesOfRandomRowsStopAddingShards) {
+  run_in_simulation([]() -> Task<> {
+    EXPECT_LE(co_await run_random_batches(2000, 5, 200), 20);
+    EXPECT_LE(co_await run_random_batches(200, 200, 600), 20);
+  });
+}
+
+TEST(CounterSetTest, KnownIssueWithoutFoldsEachLargeBatchAddsShards) {
+  run_in_simulation([]() -> Task<> { EXPECT_GE(co_await run_random_batches(40, 1500, 1600), 40); });
 }
 
 TEST(SharedRowSetCacheTest, EvictsOtherEntriesBeyondItsCapacity) {
