@@ -464,20 +464,26 @@ Task<Result<>> BatchLog::replay_table(const TableSchema& table, ByteBuffer range
   co_return status;
 }
 
+Task<Result<>> BatchLog::replay_from_all_replicas(const TableSchema& table,
+                                                  const ReplicaMap& replica_map, Bytes ranges) {
+  for (int bucket = 0; bucket < kBucketCount; ++bucket) {
+    RowKey row{table.keyspace, table.table_id, make_bucket_key(bucket)};
+    const auto replicas = replica_map.get_replicas(compute_token(row.bucket_key));
+    if (replicas.empty()) continue;
+    replication::RequestOptions options;
+    require_replicas(options, replicas);
+    CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), replica_map, ranges, options));
+  }
+  co_return Result<>();
+}
+
 Task<Result<>> BatchLog::complete_stored_batches() {
   const auto metadata = cluster_.get_metadata();
   ByteBuffer ranges;
   append_time_range(ranges, 0);
   for (const auto& table : list_batch_logs(metadata->get_schema())) {
     const auto replica_map = metadata->find_replica_map(table->keyspace);
-    for (int bucket = 0; bucket < kBucketCount; ++bucket) {
-      RowKey row{table->keyspace, table->table_id, make_bucket_key(bucket)};
-      const auto replicas = replica_map->get_replicas(compute_token(row.bucket_key));
-      if (replicas.empty()) continue;
-      replication::RequestOptions options;
-      require_replicas(options, replicas);
-      CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), *replica_map, ranges, options));
-    }
+    CO_RETURN_IF_ERROR(co_await replay_from_all_replicas(*table, *replica_map, ranges));
   }
   co_return Result<>();
 }
@@ -546,14 +552,7 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
     append_time_range(ranges, settled_time <= time ? to_microseconds(settled_time * 1s) : 0);
     settled_times[table->table_id] = time;
     const auto replica_map = metadata->find_replica_map(table->keyspace);
-    for (int bucket = 0; bucket < kBucketCount; ++bucket) {
-      RowKey row{table->keyspace, table->table_id, make_bucket_key(bucket)};
-      const auto replicas = replica_map->get_replicas(compute_token(row.bucket_key));
-      if (replicas.empty()) continue;
-      replication::RequestOptions options;
-      require_replicas(options, replicas);
-      CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), *replica_map, ranges, options));
-    }
+    CO_RETURN_IF_ERROR(co_await replay_from_all_replicas(*table, *replica_map, ranges));
   }
   if (cluster_.get_metadata()->get_topology().epoch != topology_epoch) {
     co_return make_error(ErrorCode::conflict, "the topology changed while batch logs were read");

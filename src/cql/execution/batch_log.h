@@ -91,6 +91,9 @@ class BatchLog {
   Task<> replay_periodically();
   // Replays the rows of this core's buckets that lie in the clustering `ranges`.
   Task<Result<>> replay_table(const TableSchema& table, ByteBuffer ranges);
+  // The same for all buckets, each of which is read from all of its replicas.
+  Task<Result<>> replay_from_all_replicas(const TableSchema& table, const ReplicaMap& replica_map,
+                                          Bytes ranges);
   // See PurgeService::set_settle_function().
   Task<Result<WallSeconds>> settle_batches(WallSeconds time);
   Task<Result<>> replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
