@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from audit.context import MAX_NODE_COUNT, Context, sleep_between
 from faults.injection import copy_data_directory, kill_nodes, replace_data_directory
-from harness.cluster import Node, run_widecore
+from harness.cluster import Node, run_widecore, wait_until
 
 
 def draw_unused_address(context: Context) -> str:
@@ -87,7 +87,10 @@ def rotate_all_addresses(context: Context) -> None:
 
 
 def move_with_empty_disk(context: Context) -> None:
-    """A holder loses its disk, and takes the address of the stale replica."""
+    """A holder loses its disk, and takes the address of the stale replica.
+
+    Only the lost disk could have recorded the move of that replica, which needs confirm-disks.
+    """
     stale, holder, _ = context.draw_members()
     members = holder.run_admin_command("status")["nodes"]
     [host_id] = (member["host_id"] for member in members if member["address"] == holder.address)
@@ -98,9 +101,18 @@ def move_with_empty_disk(context: Context) -> None:
     moved_stale = set_address(context, stale, draw_unused_address(context))
     moved_holder = set_address(context, holder, stale.address)
     with ThreadPoolExecutor() as executor:
-        start = executor.submit(start_moved_node, context, moved_stale)
-        start_moved_node(context, moved_holder, f"--set=host_id={host_id}")
-        start.result()
+        starts = [
+            executor.submit(start_moved_node, context, moved_stale),
+            executor.submit(start_moved_node, context, moved_holder, f"--set=host_id={host_id}"),
+        ]
+        status = ("admin", "--host", moved_stale.address, "status")
+        wait_until(
+            lambda: "could form a quorum" in run_widecore(*status, check=False).stdout,
+            f"node {moved_stale.number} waits for the emptied node",
+        )
+        moved_stale.run_admin_command("confirm-disks")
+        for start in starts:
+            start.result()
 
 
 def roll_back_across_a_move(context: Context) -> None:
