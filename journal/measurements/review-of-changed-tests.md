@@ -254,7 +254,6 @@ Unless a row names a run, its verdict is from reading.
 | `test_upgrade_old_disk.py` | Stricter. Its expected failure passes. `confirm-clock` only lets 0.3.0 purge during the set-up |
 | `workload.py` | As strict. The generator only moved into a class; all weights, timeouts and client counts are unchanged |
 | `test_returning_holder.py`, `test_disk_faults.py` | Stricter. Each runs with and without the position file, and the variant without it is the original |
-| The scenario `rolling-restart` waits for `check-ready` after each start | Accepted. The workload requires that signal, and the limits are unchanged. The longer event dilutes the share of late requests, but not the worst second |
 | The audit's rollbacks choose between a kill and a power loss | No check is weaker, but only half of them now reach the witnesses. The others test the position file |
 | `injection.py`, `checker.py`, `test_formats.py`, `test_removal_barrier.py`, `test_stale_migration_source.py`, the rest of the audit, and `tests/scenarios` | As strict. They block the same links, follow a new message or flag, or add checks. The soak sets `max_write_age_seconds` so that it still purges |
 
@@ -284,8 +283,19 @@ The split of `planted_bugs.toml` lost nothing: 68 of its 71 names remain among 1
 |---|---|
 | `truncated_table_is_not_held` | Renamed to `truncated_table_is_not_blocked` (`f2f723f1`). Its directed test still fails with it |
 | `paused_witness_verifies_a_disk`, `isolated_witness_verifies_a_disk` | Their code is gone (`245afe69`), because no single witness verifies a disk. `one_witness_verifies_a_disk` plants that, and the injector still pauses and isolates witnesses. Seed 4 catches it |
+| `waiver_outlives_its_suspension`, `delivery_outlives_its_suspension` | New in that commit. **1,500 seeds miss the first**, and the sweep of the second was stopped after some minutes without a failure. `WaiverTest.WaiverEndsWithItsSuspension` and `WaiverTest.DeliveryEndsWithItsSuspension` each fail with their bug |
 | `hedge_reuses_check_of_another_pair` | It still exists; two substitutions became one (`72aa7d14`). Seed 88 catches it |
 | `batch_is_not_logged`, `read_repair_copies_only_the_slice` | The same bugs in rewritten code. Seeds 10 and 7 catch them |
+
+### Changes after `258e76f5`
+
+| Change | Verdict |
+|---|---|
+| The scenario `rolling-restart` waits for `check-ready` after each start | Accepted. The workload requires that signal, and the limits are unchanged. The longer event dilutes the share of late requests, but not the worst second |
+| `alias_refresh.py` dates its writes by the clock, and adds late writes (`4f3df4c1`) | Stricter. Its two constant timestamps are now refused after a refresh, as the manual says. The checks are unchanged |
+| `MissedIncrementTest` no longer asserts a part of a batch, and both counter workloads have more batches (`808e6d1c`) | Stricter. The old test asserted the bug. All checks of counts remain, and reads must now be atomic |
+| `test_memory_limit.py` starts its readers while the node is paused | As strict. All requests still arrive before the first response. A reader that started late was disconnected, as documented |
+| The audit's `move_with_empty_disk` runs `confirm-disks` | The schedule was wrong since `cec4a8bb`, and timed out after 300 s. It now requires the documented wait, and its checks of data are unchanged. The tenth model wrote this, and another model checked it |
 
 ## Checks that were loosened earlier
 
