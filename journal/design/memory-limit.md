@@ -110,6 +110,10 @@ the tests with large buffers started 20 MiB from the limit. Aligned blocks betwe
 **A race in the test.** Its 100 reader threads started after the node had resumed, the last up to 2.7 s late. The node disconnects a client that reads nothing for 1 s
 while the output memory is full. With six copies on two busy CPUs, 2 of 12 runs failed so. The threads now start during the pause, and 0 of 24 failed.
 
+**Slow readers were disconnected.** The node took a completed send as the sign that a client reads. Linux completes one only when a third of its buffer of up to 4 MiB
+is free, so a client that steadily read 550 KB/s counted as stalled. The node now asks the kernel when it last transmitted data, before it disconnects.
+`test_slow_readers_stay_connected_while_output_memory_is_full` failed 3 of 3 runs before, and passed 24 of 24.
+
 ### Results
 
 Peaks in MiB of the node with the full cache, in development builds, on a machine with a load average of 40 to 120 on 32 CPUs. The versions ran at the same time on the same CPUs.
@@ -119,9 +123,14 @@ Peaks in MiB of the node with the full cache, in development builds, on a machin
 | The whole file, four on two CPUs | Before | 24 | 1 | 542 / 550 / 628 |
 | | The input budget alone | 6 | 0 | 548 / 553 / 566 |
 | | Both changes | 24 | 0 | 518 / 529 / 537 |
+| The tests of that node, six on one CPU | Before | 27 | 4 | 510 / 540 / 608 |
+| | Both changes | 27 | 0 | 507 / 522 / 540 |
 
 The input budget alone ran in a series of its own, beside six runs of the old version, which peaked at 550 to 569. One of the 24 runs with both changes failed by the race in the test.
 The peaks of the tests with other nodes did not change.
+
+With six copies on one CPU and a load average of up to 140, the node disconnected a client of `test_many_large_uncached_reads` in 8 runs before and in 9 after, both without the fix for slow readers.
+In a repetition, 46 of 53 such connections had accepted no data for 1 s or more, because the test's own threads got no CPU. That disconnection is intended, and remains.
 
 Lookups in datagrams do not pass through this code. For cached lookups over TCP, the socket functions took about 1% of the core's samples in both versions. CPU time
 per lookup differed by at most 7%, in both directions, in eight simultaneous pairs, which is the noise of that machine. An ingest with 40 MB in flight on 200 connections cost 3 to 6% more CPU time

@@ -136,6 +136,10 @@ MonotonicTime Socket::get_last_send_time() const { return stream_->last_send_tim
 
 size_t Socket::get_unsent_bytes() const { return stream_->get_unsent_bytes(); }
 
+Duration Socket::get_transmission_idle_time() const {
+  return stream_->get_transmission_idle_time();
+}
+
 Task<bool> Socket::drain_output(size_t max_unsent_bytes, MonotonicTime deadline) {
   SocketStream& stream = *stream_;
   while (stream.state_ != SocketStream::State::failed) {

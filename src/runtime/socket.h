@@ -123,6 +123,11 @@ class Socket {
   MonotonicTime get_last_send_time() const;
   // The bytes that the kernel has not accepted yet. Writers bound this themselves.
   size_t get_unsent_bytes() const;
+  // The time since the kernel last passed output to the peer, or Duration::max() if only
+  // get_unsent_bytes() tells that. Linux accepts more output only once a third of its buffer of up
+  // to 4 MiB is free, so that size is constant for seconds while a slow peer reads. This is a
+  // system call.
+  Duration get_transmission_idle_time() const;
   // Waits until get_unsent_bytes() is at most `max_unsent_bytes`. Returns false if the connection
   // ended or `deadline` expired first.
   Task<bool> drain_output(size_t max_unsent_bytes = 0, MonotonicTime deadline = kNoDeadline);

@@ -52,6 +52,9 @@ class TlsStream final : public SocketStream {
     transport_.enable_input_budget();
   }
   ArrivedInput get_arrived_input() const override { return transport_.get_arrived_input(); }
+  Duration get_transmission_idle_time() const override {
+    return transport_.get_transmission_idle_time();
+  }
   uint64_t get_transport_offset(uint64_t input_offset) const override {
     const auto record = find_record(input_offset);
     return record == record_ends_.end() ? 0 : record->transport_offset;

@@ -3,6 +3,7 @@
 import os
 import re
 import resource
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -231,6 +232,33 @@ def test_clients_that_do_not_read_their_responses(node: Node) -> None:
         for _ in range(40):
             open_connection(stack, node).socket.sendall(requests)
         assert len(open_connection(stack, node).exchange_frame(make_query_frame(query)).body) > size
+
+
+def test_slow_readers_stay_connected_while_output_memory_is_full(
+    start_cluster: StartCluster,
+) -> None:
+    """Each client reads less in a second than the kernel needs to accept more output."""
+    cluster = start_cluster(replace(OPTIONS, memory_per_core="128M"))
+    [node] = cluster.nodes
+    create_table(cluster)
+    size, depth, chunk_size = 1_000_000, 8, 2**16
+    write_values(node, range(1), size)
+    query = "SELECT v FROM ks.t WHERE k = 0"
+    with ExitStack() as stack:
+        connections = [open_connection(stack, node) for _ in range(10)]
+        send_frames(connections, [make_query_frame(query, stream) for stream in range(depth)])
+        slow_phase_end = time.monotonic() + 5
+
+        def read_responses(connection: RawConnection) -> None:
+            unread_size = depth * size
+            while unread_size > 0:
+                chunk = connection.socket.recv(chunk_size)
+                assert chunk, "the node has closed the connection"
+                unread_size -= len(chunk)
+                time.sleep(0.12 if time.monotonic() < slow_phase_end else 0)
+
+        with ThreadPoolExecutor(len(connections)) as executor:
+            list(executor.map(read_responses, connections))
 
 
 def check_many_selectors_are_refused(node: Node, value_size: int) -> None:

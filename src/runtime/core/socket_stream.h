@@ -47,6 +47,7 @@ class SocketStream : public ListNode {
   // See Socket. `input_offset` counts delivered bytes, and is at least get_consumed_offset().
   virtual ArrivedInput get_arrived_input() const = 0;
   virtual uint64_t get_transport_offset(uint64_t input_offset) const { return input_offset; }
+  virtual Duration get_transmission_idle_time() const { return Duration::max(); }
   uint64_t get_delivered_offset() const { return delivered_offset_; }
   uint64_t get_consumed_offset() const {
     return delivered_offset_ - get_input_size() - staged_input_.size();

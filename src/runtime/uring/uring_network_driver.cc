@@ -125,6 +125,17 @@ class UringStream final : public SocketStream {
             has_info && info.tcpi_state != kTcpStateEstablished};
   }
 
+  // A retransmission after a timeout is no progress.
+  Duration get_transmission_idle_time() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    if (is_shut_down_ || getsockopt(socket_->get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+        info.tcpi_retransmits != 0) {
+      return Duration::max();
+    }
+    return info.tcpi_last_data_sent * 1ms;
+  }
+
   // Ends the pending requests. The descriptor stays open until then, so that its number is not
   // reused while a queued request names it.
   void close_transport() override {

@@ -42,13 +42,21 @@ void OutputLimiter::account_unsent_output() {
 Task<> OutputLimiter::wait_for_output() {
   is_waiting_for_output_ = true;
   MonotonicTime deadline = get_client_deadline();
+  Duration idle_time{};  // Since the client's last progress.
   while (!is_client_disconnected_ && socket_.get_unsent_bytes() >= kMinAccountedOutputBytes) {
-    const MonotonicTime stall_deadline = get_cached_time() + kOutputStallTimeout;
-    if (co_await socket_.drain_output(socket_.get_unsent_bytes() - 1, stall_deadline)) {
+    const MonotonicTime stall_deadline = get_cached_time() + kOutputStallTimeout - idle_time;
+    const bool has_sent =
+        co_await socket_.drain_output(socket_.get_unsent_bytes() - 1, stall_deadline);
+    const bool has_failed = !has_sent && get_cached_time() < stall_deadline;
+    idle_time = has_sent ? Duration::zero() : socket_.get_transmission_idle_time();
+    if (idle_time < kOutputStallTimeout && !has_failed) {
       deadline = get_client_deadline();
-    } else if (get_cached_time() < stall_deadline || get_cached_time() >= deadline ||
-               memory_.is_full() || memory_.frame_receiver.has_waiters()) {
-      disconnect_client();
+    } else {
+      idle_time = {};
+      if (has_failed || get_cached_time() >= deadline || memory_.is_full() ||
+          memory_.frame_receiver.has_waiters()) {
+        disconnect_client();
+      }
     }
     account_unsent_output();
     if (socket_.get_unsent_bytes() <= kMaxUnsentBytes / 2) admission_.resume_client(client_);
