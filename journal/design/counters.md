@@ -127,5 +127,7 @@ The manual defines that result. Cassandra's CQL reference guarantees nothing for
 - An increment needs its leader's disk and cannot be hedged, so a stalled replica makes its increments time out.
 - The cells of a removed node stay, about 85 bytes for each counter that it led.
 - Beside a dead replica, 200,000 statements on a static total and a new row each kept a rate of 4,800 to 5,200 per second, against 4,600 with all replicas, and a read took about 1 ms (`dev` build).
+- Shared row sets trade growth for write amplification whenever no fold runs, which includes a leader's first 10 to 13 minutes. Batches of 5 random rows logged 11,300 bytes with 200 rows and 24,000 with 2,000, against 320 before atomicity.
+  The latter ran at about 95 per second, against 503 before sharing started. A static total with one row logged 23,300 after 12,000 statements, against 122, and was still rising towards the limit of 64 KiB. A dead node's backlog fills 35 to 190 times sooner.
 - A counter that is in batches with many different rows costs a fold, a read at `ALL` and a write, for each 9 of them.
 - Tables without counters pay a few predictable branches in each write, and one in the merge of each collection element.

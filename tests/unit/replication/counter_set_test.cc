@@ -327,6 +327,18 @@ TEST(CounterSetTest, KnownIssueWithoutFoldsEachLargeBatchAddsShards) {
   run_in_simulation([]() -> Task<> { EXPECT_GE(co_await run_random_batches(40, 1500, 1600), 40); });
 }
 
+TEST(CounterSetTest, KnownIssueWithoutFoldsSmallBatchesWriteManyRows) {
+  run_in_simulation([]() -> Task<> {
+    Leader leader;
+    std::vector<size_t> write_sizes;
+    for (uint32_t row = 1; row <= 2000; ++row) {
+      const std::array<CounterId, 2> counters{{{kStaticRow}, {row}}};
+      write_sizes.push_back((co_await leader.run_round({make_increment(counters, 1, 1)})).size());
+    }
+    EXPECT_GT(std::ranges::max(write_sizes), 20 * write_sizes.front());
+  });
+}
+
 TEST(SharedRowSetCacheTest, EvictsOtherEntriesBeyondItsCapacity) {
   constexpr size_t kEntryBytes = 60_KiB;
   constexpr uint64_t kEntryCount = 100;
