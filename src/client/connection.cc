@@ -227,7 +227,9 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
   if (request == nullptr) return {};
   --awaited_count_;
   if (header.opcode == protocol::Opcode::error) {
-    request->complete(std::unexpected(protocol::decode_error(parts.message)));
+    Error error = protocol::decode_error(parts.message);
+    if (error.code == ErrorCode::overloaded) score_->record_overload(get_cached_time());
+    request->complete(std::unexpected(std::move(error)));
   } else {
     const auto has_hint = [&](std::string_view key) {
       return !parts.custom_payload.empty() &&

@@ -54,6 +54,9 @@ class CoreScore {
   // The node refused a request that another node may accept.
   void record_refusal(MonotonicTime now) { refusal_end_ = now + kAvoidanceDuration; }
   bool has_refused(MonotonicTime now) const { return now < refusal_end_; }
+  // The core rejected a request as overloaded. It keeps its own keys.
+  void record_overload(MonotonicTime now) { overload_end_ = now + kAvoidanceDuration; }
+  bool is_overloaded(MonotonicTime now) const { return now < overload_end_; }
 
  private:
   static constexpr Duration kAvoidanceDuration = 1s;
@@ -64,6 +67,7 @@ class CoreScore {
   std::optional<MonotonicTime> disconnection_time_;
   MonotonicTime behind_end_;
   MonotonicTime refusal_end_;
+  MonotonicTime overload_end_;
 };
 
 }  // namespace widecore::client

@@ -300,6 +300,11 @@ Duration Router::get_min_hedge_delay(RequestClass request_class) const {
          (request_class == RequestClass::partition_read ? 1 : kWriteHedgeFactor);
 }
 
+void Router::record_result(RequestClass request_class, MonotonicTime start_time) {
+  const MonotonicTime now = get_cached_time();
+  session_latencies_[std::to_underlying(request_class)].record_sample(now - start_time, now);
+}
+
 bool Router::is_slow(const Route& route, const Connection& connection,
                      RequestClass request_class) const {
   const MonotonicTime now = get_cached_time();
@@ -310,11 +315,22 @@ bool Router::is_slow(const Route& route, const Connection& connection,
       [[likely]] {
     return false;
   }
+  const Duration session_latency =
+      session_latencies_[std::to_underlying(request_class)].get_smoothed_latency();
   Duration spare_latency = Duration::max();
   for (const auto& spare : route) {
     if (spare.get() == &connection) continue;
     CoreScore& spare_score = spare->get_score();
-    Duration latency = spare_score.get_latency(request_class).estimate_cold_latency(now);
+    const LatencyTracker& tracker = spare_score.get_latency(request_class);
+    Duration latency = tracker.estimate_cold_latency(now);
+    // In a large cluster, most cores have no recent sample. They are not faster than the others.
+    if (tracker.get_tail_latency(now) == Duration())
+      latency = std::max(latency, LatencyTracker::kColdFactor * session_latency);
+    // Rejections are prompt and record no latency, so an overloaded core would seem the fastest.
+    if (spare_score.is_overloaded(now)) {
+      const Duration tail = score.get_latency(request_class).get_tail_latency(now);
+      latency = std::max(latency, LatencyTracker::kColdFactor * tail);
+    }
     if (spare_score.is_behind(now) || spare_score.has_refused(now)) latency += kAvoidedSparePenalty;
     spare_latency = std::min(spare_latency, latency);
   }

@@ -26,6 +26,8 @@ class Router {
   // Whether another connection of `route` is expected to be faster than `connection`, despite its
   // cold cache. The keys of a core that is slow for reads return to it gradually.
   bool is_slow(const Route& route, const Connection& connection, RequestClass request_class) const;
+  // Call when a request that was first sent at `start_time` has succeeded.
+  void record_result(RequestClass request_class, MonotonicTime start_time);
   // A lower latency is never slow.
   Duration get_min_hedge_delay(RequestClass request_class) const;
   // For a while, reads of `token` go to any core of any of its replicas.
@@ -67,6 +69,8 @@ class Router {
   std::vector<std::shared_ptr<NodePool>> pools_;  // By NodeId; null in other datacenters.
   std::shared_ptr<Connection> control_connection_;
   std::vector<HotKey> hot_keys_;
+  // Of all cores, by RequestClass. They stand in for a core that has no recent latency.
+  LatencyTracker session_latencies_[2];
   Semaphore refresh_mutex_{1};
   MonotonicTime next_refresh_time_;
   Event is_closing_;

@@ -171,6 +171,7 @@ Task<Result<Response>> Session::send_request(Request& request) {
       std::optional<Result<Response>> outcome = attempts[index].take_outcome();
       if (!outcome) continue;
       if (outcome->has_value()) {
+        router_.record_result(request.get_class(), start_time);
         if (request.read_token && (*outcome)->is_partition_hot)
           router_.spread_reads(*request.read_token);
         co_return std::move(*outcome);

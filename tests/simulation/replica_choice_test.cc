@@ -160,6 +160,69 @@ TEST_F(ReplicaChoiceTest, UniformlySlowLinksMoveNoReads) {
   expect_no_moved_reads();
 }
 
+// As in a large cluster, a session rarely has a latency of the spare core from the last second.
+TEST_F(ReplicaChoiceTest, UniformlySlowLinksMakeSparseSessionsHedgeNoReads) {
+  write_fraction = 0;
+  for (size_t node = 0; node < kNodeCount; ++node)
+    simulation.set_link_delay(cluster.get_machine(node), cluster.get_client_machine(), 5ms);
+  run_period(300ms);
+  requests_per_second = 3;
+  run_period(2s);
+  const Period period = run_period(30s);
+  ASSERT_EQ(period.failure_count, 0);
+  EXPECT_LT(period.client_hedge_count, 0.1 * period.read_count);
+}
+
+// Clients that avoid no node overload the faulty one, whose requests wait for its peers.
+class RejectingNodeTest : public ReplicaChoiceTest {
+ protected:
+  RejectingNodeTest() { options.min_hedge_delay.reset(); }
+
+  // As in a large cluster, the session sends each core only a few reads a second.
+  Task<> send_sparse_reads() {
+    auto session = co_await client::Session::connect({.hosts = options.hosts});
+    CO_ASSERT_OK(session);
+    WaitGroup reads;
+    for (int count = 0; count < kSparseReadCount; ++count) {
+      reads.spawn(send_sparse_read(**session, count));
+      co_await sleep_for(30ms);
+    }
+    co_await reads.wait();
+    co_await (*session)->close();
+  }
+  Task<> send_sparse_read(client::Session& session, int64_t id) {
+    const client::IntegerValue key(id);
+    const std::array<client::Value, 1> values = {key};
+    const bool has_failed = !co_await session.execute_prepared(select, values);
+    sparse_failure_count += has_failed;
+  }
+
+  static constexpr int kSparseReadCount = 500;
+  int sparse_failure_count = 0;
+};
+
+TEST_F(RejectingNodeTest, AttractsNoReadsFromSlowerNodes) {
+  write_fraction = 0;
+  requests_per_second = 12'000;
+  for (size_t node = 0; node < kFaultyNode; ++node) {
+    SimulatedMachine& machine = cluster.get_machine(node);
+    simulation.set_link_delay(machine, cluster.get_client_machine(), 100ms);
+    simulation.set_link_delay(cluster.get_machine(kFaultyNode), machine, 1500ms);
+  }
+  run_period(1s);
+  const Period overload = run_period(1s);
+  ASSERT_GT(overload.failure_count, 0.1 * overload.read_count);
+
+  constexpr int kSparseSessionCount = 8;
+  simulation.run_task(cluster.get_client_machine(), [&]() -> Task<> {
+    WaitGroup clients;
+    for (int count = 0; count < kSparseSessionCount; ++count) clients.spawn(send_sparse_reads());
+    co_await clients.wait();
+  });
+  // The faulty node is the preferred replica of a third of the keys.
+  EXPECT_LT(sparse_failure_count, 0.4 * kSparseSessionCount * kSparseReadCount);
+}
+
 TEST_F(ReplicaChoiceTest, FrozenNodeIsAvoidedAndThenUsedAgain) {
   cluster.get_machine(kFaultyNode).pause_process();
   is_faulty_node_stopped = true;

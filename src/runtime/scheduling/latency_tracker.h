@@ -35,6 +35,8 @@ class LatencyTracker {
     const Duration max_age = std::min(kMaxSampleAge / kSampleAgeFactor, kSampleAgeFactor * latency);
     return now - sample_time_ < max_age ? latency : Duration();
   }
+  // Unlike get_typical_latency(), it does not expire, and one fast response does not lower it.
+  Duration get_smoothed_latency() const { return typical_; }
   uint32_t get_in_flight_count() const { return in_flight_count_; }
   Duration get_last_latency() const { return last_sample_; }
   // About the 93rd percentile.
