@@ -1,5 +1,7 @@
 """Very wide partitions, many connections and restarts give right answers and no errors."""
 
+import json
+import time
 from collections.abc import Callable
 
 import pytest
@@ -176,3 +178,11 @@ def test_bench_refuses_invalid_extra_traffic(text: str) -> None:
     )
     assert result.returncode != 0
     assert "--extra-traffic" in result.stderr
+
+
+def test_bench_timeline_waits_for_its_start_time(shared_cluster: LocalCluster) -> None:
+    start_time = int(time.time()) + 6
+    options = ["--rate=10", "--duration=1", "--timeline", f"--start-time={start_time}"]
+    output = run_widecore(*list_bench_arguments(shared_cluster, *options)).stdout
+    assert json.loads(output.splitlines()[0])["start_unix_seconds"] >= start_time
+    assert time.time() >= start_time + 1

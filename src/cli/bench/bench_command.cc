@@ -250,6 +250,10 @@ void add_timeline_options(CLI::App& command, BenchOptions& options) {
       command.add_flag("--timeline", options.prints_timeline,
                        "Run once without warm-up, and print JSON each second");
   command
+      .add_option("--start-time", options.start_unix_seconds,
+                  "Start the timeline no earlier than this Unix time, to align several clients")
+      ->needs(timeline);
+  command
       .add_option_function<std::vector<std::string>>(
           "--extra-traffic",
           [&options](const std::vector<std::string>& texts) {

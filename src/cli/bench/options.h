@@ -98,6 +98,7 @@ struct BenchOptions {
   uint16_t metrics_port = 9180;
   bool prints_json = false;
   bool prints_timeline = false;
+  uint32_t start_unix_seconds = 0;  // The timeline does not start earlier.
   std::vector<ExtraTraffic> extra_traffic;
   std::string label;  // Names the system or variant in the JSON result.
 

@@ -197,9 +197,11 @@ void GroupSecond::merge_from(const GroupSecond& other) {
 
 Task<Result<>> run_timeline(const BenchOptions& options,
                             std::span<const std::unique_ptr<LoadGenerator>> generators) {
-  const MonotonicTime start_time = get_monotonic_time() + kStartDelay;
-  print_line(
-      {{"start_unix_seconds", to_seconds(get_wall_time().time_since_epoch() + kStartDelay)}});
+  const Duration unix_time = get_wall_time().time_since_epoch();
+  const Duration delay =
+      std::max<Duration>(kStartDelay, std::chrono::seconds(options.start_unix_seconds) - unix_time);
+  const MonotonicTime start_time = get_monotonic_time() + delay;
+  print_line({{"start_unix_seconds", to_seconds(unix_time + delay)}});
   std::deque<TimelineThread> threads;
   for (const auto& generator : generators) threads.emplace_back(options, *generator, start_time);
   std::vector<double> steal_fractions;
