@@ -1,4 +1,4 @@
-"""Scenarios in which all nodes have too little CPU time or disk capacity."""
+"""Scenarios in which all nodes have too little CPU time, disk capacity or bandwidth."""
 
 import time
 from contextlib import ExitStack
@@ -7,10 +7,16 @@ from scenarios.context import Context, Scenario
 from scenarios.cpu_stalls import stall_cpus
 from scenarios.monitor import fetch_metrics
 from scenarios.report import Check, Recording
-from scenarios.throttling import throttle_disk
+from scenarios.throttling import throttle_disk, throttle_packets
 
 DEMAND_SAMPLE_S = 3
 SERVED_DEMAND_SHARE = 0.88
+SERVED_BANDWIDTH_SHARE = 0.5
+# The mean of bid-lookup, with packet headers.
+RESPONSE_BYTES_PER_OPERATION = 1450
+CQL_PORT = 9042
+# Also the shard-aware port.
+FIRST_DATAGRAM_PORT = 19042
 
 
 def measure_disk_read_rates(context: Context) -> list[float]:
@@ -42,6 +48,15 @@ def limit_all_disks(context: Context) -> None:
         context.sleep_through_event()
 
 
+def limit_client_bandwidth(context: Context) -> None:
+    core_count = context.cluster.options.cores_per_node
+    ports = [CQL_PORT, *range(FIRST_DATAGRAM_PORT, FIRST_DATAGRAM_PORT + core_count)]
+    capacity = context.notes["capacity_rate"] = SERVED_BANDWIDTH_SHARE * context.options.rate
+    megabits_per_second = capacity * RESPONSE_BYTES_PER_OPERATION * 8e-6
+    with throttle_packets((f"sport {port} 0xffff" for port in ports), megabits_per_second):
+        context.sleep_through_event()
+
+
 def check_shortage(recording: Recording) -> list[Check]:
     """The share of late reads excludes the seconds in which the healthy demand was measured."""
     seconds = recording.select_event()[DEMAND_SAMPLE_S:]
@@ -69,7 +84,18 @@ def check_disk_shortage(recording: Recording) -> list[Check]:
     ]
 
 
+def check_bandwidth_shortage(recording: Recording) -> list[Check]:
+    """The first half of the event is left out, because the queues fill in it."""
+    seconds = recording.select_event()
+    seconds = seconds[len(seconds) // 2 :]
+    rate = sum(each.successes for each in seconds) / len(seconds)
+    return [
+        Check("% of capacity", 100 * rate / recording.notes["capacity_rate"], 80, is_minimum=True)
+    ]
+
+
 SCENARIOS = {
+    "bandwidth-shortage": Scenario(limit_client_bandwidth, check_targets=check_bandwidth_shortage),
     "cpu-stalls": Scenario(stall_server_cpus, check_targets=check_cpu_stalls),
     "disk-shortage": Scenario(limit_all_disks, check_targets=check_disk_shortage),
 }

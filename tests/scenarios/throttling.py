@@ -1,8 +1,8 @@
-"""A slow disk and a slow link for one node. Both need real root."""
+"""Slow disks and slow links. Both need real root."""
 
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from faults.injection import run_tool
@@ -50,14 +50,20 @@ def throttle_disk(node: Node, requests_per_second: int, mib_per_second: int = 0)
 
 
 @contextmanager
-def throttle_link(node: Node, megabits_per_second: int) -> Iterator[None]:
-    """Limits what the node sends to clients and peers. It needs a private network namespace."""
+def throttle_packets(selectors: Iterable[str], megabits_per_second: float) -> Iterator[None]:
+    """Packets that match any u32 selector share one link. It needs a private network namespace."""
     run_tool("tc", *["qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"])
     try:
         rate = f"{megabits_per_second}mbit"
         run_tool("tc", *f"class add dev lo parent 1: classid 1:1 htb rate {rate}".split())
-        match = f"protocol ip u32 match ip src {node.address}/32 flowid 1:1"
-        run_tool("tc", *f"filter add dev lo parent 1: {match}".split())
+        for selector in selectors:
+            match = f"protocol ip u32 match ip {selector} flowid 1:1"
+            run_tool("tc", *f"filter add dev lo parent 1: {match}".split())
         yield
     finally:
         run_tool("tc", *["qdisc", "delete", "dev", "lo", "root"])
+
+
+def throttle_link(node: Node, megabits_per_second: int) -> AbstractContextManager[None]:
+    """Limits what the node sends to clients and peers."""
+    return throttle_packets([f"src {node.address}/32"], megabits_per_second)
