@@ -50,6 +50,19 @@ Rates are per core, and percentages are late reads.
 | `bid-lookup-steady`, quarter scale, 34,000 | | 2 x 80 s: 0.29 and 1.9% |
 | `ingest`, rejected writes | 80,000, 4 x 50 s: 0, 2.0, 4.8 and 6.7% | 70 s each: 0.04% at 80,000, 0.8% at 70,000, 0.2% at 60,000, none at 50,000 |
 
+The commands of the 10cd6e2 runs were:
+
+```sh
+WIDECORE_MEMORY_PER_CORE=320M scripts/benchmark.sh bid-lookup --rate 120000 --duration 120
+scripts/benchmark.sh bid-lookup --rate 252000 --duration 120 --runs 3
+scripts/benchmark.sh ingest --rate 300000 --duration 70 --runs 4
+scripts/benchmark.sh bid-lookup --rate 126000 --duration 20 --warmup 0
+WIDECORE_MEMORY_PER_CORE=256M scripts/benchmark.sh bid-lookup --users 550000 --rate 126000 --duration 30 --warmup 0 --no-compaction-wait
+
+widecore cluster start --directory DIRECTORY --cores-per-node 2 --cpus 0-5 --memory-per-core 256M --set purge_margin_s=8
+widecore bench bid-lookup-steady --cpus 8-15 --users 550000 --rate 204000 --duration 80 --runs 2 --warmup 10
+```
+
 - **`ingest` is not shown to gain.** The four runs of 10cd6e2 were separate commands, so each waited for a full merge of the previous one's data. The rejections at 70,000 and 60,000
   all fell in the first sampling period after that wait; their cause is not known. The first three runs also ended with a lag ratio above 1,
   probably from more than 32 runs. The urgency from the run count then rose from 27 to 40 runs, as in the simulated results above. It now rises from 24 to 30, which was tested in the simulator only.

@@ -44,7 +44,7 @@ These are all measured runs of commit `bd97e8c`, in order. The `bid-lookup` runs
 
 ### Other workloads
 
-These are on the standard shape, and of the earlier commit `10cd6e2`, whose compiler profile was outdated. [capacity.md](../../docs/manual/capacity.md#measured-rates) has the commands.
+These are on the standard shape, and of the earlier commit `10cd6e2`, whose compiler profile was outdated. [merge-pacing.md](../design/merge-pacing.md#on-a-quiet-machine) has the commands.
 
 | Workload | Rate | Seconds | Result |
 |---|---|---|---|
