@@ -119,7 +119,7 @@ The manual defines that result. Cassandra's CQL reference guarantees nothing for
 - `CounterSetTest` runs 1,000 random histories with deletions, floors, restarts, evictions and delayed folds, and gives each write to a replica that has missed all others.
 - On real processes, a replica that catches up at 64 KiB/s showed partial batches at `ONE` before the change, and none after it.
 - Seeds 1 to 800 with `--counters` passed before folds waited for the horizon, and 1 to 1,100 afterwards.
-  The wait reduced the folds in 600 seeds from 5,234 to 159. With one row set for all rows planted, the first seed to fail was 93, then 582, and 217 once a read at `ONE` followed half of the writes. Directed tests catch the five other new planted bugs.
+  The wait reduced the folds in 600 seeds from 5,234 to 159. Increments by 0 of whole partitions, also after the faults, raised that to 351 in 300 seeds, which pass. With one row set for all rows planted, the first seed to fail was 93, then 582, and 217 once a read at `ONE` followed half of the writes. Directed tests catch the five other new planted bugs.
 
 ## Costs
 

@@ -1,9 +1,11 @@
 #include "simulation/framework/counter_workload.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "base/logging.h"
@@ -23,6 +25,7 @@ constexpr int kActiveRowCount = 4;
 constexpr int kRequestsPerBurst = 12;
 constexpr int kRequestsPerStep = 4;
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kHorizonDelay = 4s;
 constexpr double kIdleRequestProbability = 0.01;
 
 // The deltas descend, so that of two totals with one version, the one with the earlier delta wins.
@@ -77,6 +80,9 @@ Task<> CounterWorkload::monitor_nodes() {
       }
     }
     if (get_random().draw_bool(kIdleRequestProbability)) spawn(run_request(draw_node(), {}));
+    if (settings_.has_fast_purging && get_random().draw_bool(kIdleRequestProbability)) {
+      spawn(request_folds(draw_node(), draw_partition()));
+    }
     co_await sleep_for(kPollInterval);
   }
 }
@@ -119,6 +125,15 @@ std::string CounterWorkload::add_deletion(const Request& request, int partition)
   partitions_[partition].deletions.push_back(deletion);
   return fmt::format("DELETE {}FROM {}.{} WHERE partition_key = {}{}", kind == 2 ? "total " : "",
                      kKeyspace, kCounterTable, partition, condition);
+}
+
+Task<> CounterWorkload::request_folds(size_t node, int partition) {
+  const auto rows = std::views::iota(size_t{0}, partitions_[partition].increments.size());
+  if (rows.empty()) co_return;
+  co_await run_write(
+      node, add_request(),
+      fmt::format("UPDATE {}.{} SET total += 0 WHERE partition_key = {} AND row_key IN ({})",
+                  kKeyspace, kCounterTable, partition, fmt::join(rows, ", ")));
 }
 
 Task<> CounterWorkload::run_request(size_t node, Duration delay) {
@@ -298,6 +313,14 @@ Result<> CounterWorkload::check_atomicity(int partition, std::span<const uint64_
 }
 
 Task<bool> CounterWorkload::access_all_counters() {
+  if (settings_.has_fast_purging) {
+    // A leader folds only once the purge horizon has passed its start.
+    co_await sleep_for(kHorizonDelay + 6 * settings_.max_clock_skew);
+    for (const size_t node : cluster_.list_active_nodes()) {
+      for (int partition = 0; partition < kPartitionCount; ++partition)
+        co_await request_folds(node, partition);
+    }
+  }
   bool has_succeeded = true;
   for (const size_t node : cluster_.list_active_nodes()) {
     Request& request = add_request();

@@ -67,6 +67,9 @@ class CounterWorkload {
   std::string add_increment(Request& request, int partition);
   std::string add_deletion(const Request& request, int partition);
   Task<> monitor_nodes();
+  // Adds 0 to all counters of `partition`, which lets `node` fold also those that have no digit
+  // left.
+  Task<> request_folds(size_t node, int partition);
   Task<> run_request(size_t node, Duration delay);
   Task<DirectReply> send_query(size_t node, std::string text, ConsistencyLevel consistency);
   Task<bool> run_write(size_t node, Request& request, std::string text);
