@@ -115,6 +115,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Production events on 40 nodes](measurements/production-events.md)
 - [Two runs of all scenarios](measurements/scenario-runs.md)
 - [Three questions on separate machines](measurements/separate-machines.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 - [Whole-cluster simulation](measurements/simulation.md)
 - [Soak](measurements/soak.md)
 - [The load of the survivors after a failure](measurements/failover-load.md)

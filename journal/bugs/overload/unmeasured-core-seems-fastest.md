@@ -15,7 +15,7 @@ latency either, so a core that only rejects had the same zero.
 
 | Simulated | Before | Only the session's latency | Only the rule for `Overloaded` |
 |---|---|---|---|
-| Hedged reads of sparse sessions, on uniformly slow links | 61% | 0% | Not run; no request is rejected |
+| Hedged reads of sparse sessions, on uniformly slow links | 45% | 0% | Not run; no request is rejected |
 | Failed reads of sparse sessions beside a node that rejects its third of the keys, five or six seeds | 56% to 61% | 51% to 53% | 13% to 25% |
 
 **Wrong guess.** The session's latency was expected to cover both cases. It probably rises too slowly for the second, because the reads leave for the rejecting node before many have succeeded.
