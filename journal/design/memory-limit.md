@@ -137,3 +137,20 @@ per lookup differed by at most 7%, in both directions, in eight simultaneous pai
 per write in three pairs, which may be the smaller receives.
 
 A connection still costs its one queued request, and with TLS a record before and after decryption. The same burst from 2,000 TLS clients took a node of 128 MiB to 218 MiB, against 268 before.
+
+## Why a node reaches 104% of its budget
+
+A rolling restart of the fleet shape peaked at 104%. One run of the same instrumented build repeated it on 3 nodes x 1 core of 512 MiB, with the same data per node.
+The restart itself added nothing: at 10,000 operations/s per core, the restarted nodes peaked at 507 MiB. The preceding 40 s of saturation, while the cache filled, gave 526 to 532 MiB.
+The fleet's restart was overloaded too, so that is its likely cause. The node with the highest peak had:
+
+| Part | MiB |
+|---|---|
+| Live heap, which is below its target of 469 | 438 |
+| Free blocks in the allocator's pages, 17 of them among the blocks of resident runs | 39 |
+| Free spans under 256 KiB | 16 |
+| Other free spans | 8 |
+| Code, stacks, other threads' heaps, and about 1 for the instrumentation | 27 |
+
+So the heap's target leaves less room in the arena (11 MiB) than the allocator wastes under this load. That is within the limit of 111%, and was not changed.
+The rounding of aligned blocks does not remove the small spans of this workload. Their source was not determined.
