@@ -11,8 +11,8 @@
 #include "runtime/file.h"
 #include "storage/lsm/manifest.h"
 
-// The files of a snapshot, which docs/manual/backup.md specifies. They are restored by partition,
-// so they fit any ring and any core count.
+// The files of a snapshot, which docs/internals/backup.md specifies. They are restored by
+// partition, so they fit any ring and any core count.
 namespace widecore::backup {
 
 struct SnapshotManifest {

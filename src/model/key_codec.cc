@@ -9,7 +9,7 @@
 #include "model/cql_value.h"
 #include "model/position.h"
 
-// docs/manual/schema.md specifies the ordered form of each type.
+// docs/internals/partition-format.md specifies the ordered form of each type.
 namespace widecore {
 namespace {
 

@@ -4,7 +4,7 @@
 
 #include "model/roles.h"
 
-// Service levels give the requests of a role a timeout and a class. See docs/manual/overload.md.
+// Service levels give the requests of a role a timeout and a class. See docs/manual/cql.md.
 namespace widecore {
 
 enum class WorkloadType : uint8_t {

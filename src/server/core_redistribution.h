@@ -9,7 +9,7 @@ class Store;
 }
 
 // Moves a node's data to the cores of a new core count. Every step may be interrupted by a crash,
-// and repeated with any core count. docs/manual/topology.md describes them. Call both on core 0.
+// and repeated with any core count. docs/internals/topology.md describes them. Call both on core 0.
 namespace widecore::server {
 
 // If the stores of the locked `data_directory` have another core count than `layout`, moves them

@@ -6,7 +6,7 @@
 #include "base/serialization.h"
 #include "runtime/cross_core.h"
 
-// The top level of a node's data directory. docs/manual/operations.md lists its entries.
+// The top level of a node's data directory. docs/internals/data-directory.md lists its entries.
 namespace widecore::server {
 
 // The directory of a store is named by this and its core.

@@ -123,7 +123,7 @@ class TableComparator {
     if (different_rows_.empty()) return {};
     return make_error(ErrorCode::conflict,
                       "the tables differ; copy again for missing or older values, and delete the "
-                      "extra ones in the target (docs/manual/migration.md)");
+                      "extra ones in the target (docs/internals/migration.md)");
   }
 
  private:

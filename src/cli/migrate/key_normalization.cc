@@ -62,7 +62,7 @@ class KeyChecker {
       const std::string key = co_await migration_.source.format_key(defective_key_);
       co_return make_error(ErrorCode::conflict,
                            "nothing was written: widecore sorts the sets and maps inside a key, "
-                           "and {} {} (docs/manual/migration.md)",
+                           "and {} {} (docs/internals/migration.md)",
                            key, defect_);
     }
     co_return {};

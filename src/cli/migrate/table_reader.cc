@@ -138,7 +138,7 @@ Task<Result<>> TableReader::prepare_statements() {
   if (is_invalid(scan) && co_await check_lacks_cell_metadata()) {
     scan.error().message +=
         "; a server older than Cassandra 5 cannot return the timestamps and TTLs of non-frozen "
-        "collections and user types: use --collection-timestamp (docs/manual/migration.md)";
+        "collections and user types: use --collection-timestamp (docs/internals/migration.md)";
   }
   CO_ASSIGN_OR_RETURN(scan_, std::move(scan));
   CO_RETURN_IF_ERROR(co_await fetch_types());

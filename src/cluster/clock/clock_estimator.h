@@ -29,7 +29,7 @@ struct ClockSample {
 };
 
 // Derives a ClockEstimate from readings of the local and the peers' clocks, by the rules of
-// docs/manual/clocks.md. It performs no I/O and reads no clock.
+// docs/internals/clocks.md. It performs no I/O and reads no clock.
 class ClockEstimator {
  public:
   static constexpr Duration kMaxReadingError = 500ms;

@@ -21,8 +21,8 @@ class ClusterService;
 struct ClockReading;
 
 // Compares the node's wall clock with those of its peers, maintains its purge time, and publishes
-// the results to each core's ClockGate, as docs/manual/clocks.md describes. One instance per node,
-// used on core 0 only.
+// the results to each core's ClockGate, as docs/internals/clocks.md describes. One instance per
+// node, used on core 0 only.
 class ClockService {
  public:
   // `cluster_by_core` is indexed by core id. `margin` is the tolerated clock error.

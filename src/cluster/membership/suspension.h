@@ -5,7 +5,7 @@
 #include "cluster/cluster_metadata.h"
 
 // The rules by which a transition proceeds without nodes that are down: see
-// docs/manual/topology.md.
+// docs/internals/topology.md.
 namespace widecore::cluster {
 
 // Tells whether every quorum of `token` that includes the replica `absent` also includes one for

@@ -6,7 +6,8 @@
 #include "cluster/cluster_metadata.h"
 #include "model/schema_change.h"
 
-// The commands that move token ranges between nodes. docs/manual/topology.md describes the stages.
+// The commands that move token ranges between nodes. docs/internals/topology.md describes the
+// stages.
 namespace widecore::cluster {
 
 // Moves the ranges of a live node to the others.

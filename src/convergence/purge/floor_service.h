@@ -19,7 +19,7 @@ struct PurgeCore;
 
 // Raises the timestamp floors to the tombstones that await their purge, estimates floors after an
 // upgrade, and records when this node installed each version of the floors; see
-// docs/manual/purging.md. One instance per node, used on core 0.
+// docs/internals/purging.md. One instance per node, used on core 0.
 class FloorService {
  public:
   // `cores` is indexed by core id, and must outlive the service. `margin` is PurgeOptions::margin.

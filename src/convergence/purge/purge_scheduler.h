@@ -9,8 +9,8 @@
 namespace widecore::convergence {
 
 // Leads purge rounds in which the delivery cursors of catch-up replace the repair, for the ring
-// ranges that end at this node's tokens; see docs/manual/purging.md. One instance per node, which
-// is used on core 0 and lives as long as the process.
+// ranges that end at this node's tokens; see docs/internals/purging.md. One instance per node,
+// which is used on core 0 and lives as long as the process.
 class PurgeScheduler {
  public:
   // Starts the rounds. The node must have cluster metadata. `margin` is PurgeOptions::margin.

@@ -55,8 +55,8 @@ struct ReportedRangeState {
 };
 
 // Advances the purge horizon of token ranges, and takes part in the rounds of other nodes, as
-// docs/manual/purging.md describes. One instance per node, used on core 0 only. Rounds may overlap,
-// fail at any step, and be repeated.
+// docs/internals/purging.md describes. One instance per node, used on core 0 only. Rounds may
+// overlap, fail at any step, and be repeated.
 class PurgeService {
  public:
   // `cores` is indexed by core id.

@@ -12,9 +12,9 @@
 #include "model/token.h"
 #include "storage/sstable/token_span.h"
 
-// What a node has durably promised in purge rounds; docs/manual/purging.md describes the protocol.
-// Every field is monotonic within one PurgeReset, so states merge in any order and rounds may
-// overlap.
+// What a node has durably promised in purge rounds; docs/internals/purging.md describes the
+// protocol. Every field is monotonic within one PurgeReset, so states merge in any order and rounds
+// may overlap.
 namespace widecore::convergence {
 
 struct PurgeHorizon {

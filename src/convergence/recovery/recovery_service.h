@@ -21,8 +21,8 @@ struct RecoveryStatus {
 };
 
 // Notices that this node's disk is empty, old or damaged, keeps the affected ranges out of reads,
-// and copies them from the other replicas; see docs/manual/recovery.md. One instance per node, on
-// core 0.
+// and copies them from the other replicas; see docs/internals/recovery.md. One instance per node,
+// on core 0.
 class RecoveryService {
  public:
   // `cores` is indexed by core id.

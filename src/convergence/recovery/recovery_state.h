@@ -15,7 +15,7 @@
 #include "storage/sstable/token_span.h"
 
 // What a node durably knows about the history of its own disk and of its peers' disks.
-// docs/manual/recovery.md describes the protocol.
+// docs/internals/recovery.md describes the protocol.
 namespace widecore::convergence {
 
 using storage::TokenSpan;

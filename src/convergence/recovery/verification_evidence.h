@@ -6,7 +6,7 @@
 #include "convergence/recovery/recovery_gate.h"
 #include "convergence/recovery/replicated_spans.h"
 
-// The rule that decides which spans a restarted node may serve. See docs/manual/recovery.md.
+// The rule that decides which spans a restarted node may serve. See docs/internals/recovery.md.
 namespace widecore::convergence {
 
 // The suspensions and removals of `topology`.

@@ -8,7 +8,7 @@
 namespace widecore::convergence {
 
 // Saves a Waiver for each suspended or removing node that shares a range with the local one, so
-// that neither needs all other replicas after its next start. See docs/manual/recovery.md.
+// that neither needs all other replicas after its next start. See docs/internals/recovery.md.
 class WaiverRecorder {
  public:
   explicit WaiverRecorder(RecoveryContext& context) : context_(context) {}

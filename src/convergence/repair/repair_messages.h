@@ -7,7 +7,7 @@
 #include "replication/messages/replica_hooks.h"
 #include "rpc/verb.h"
 
-// The messages of repair. See docs/manual/repair.md.
+// The messages of repair. See docs/internals/repair.md.
 namespace widecore::convergence {
 
 constexpr rpc::Verb make_repair_verb(uint8_t id) {

@@ -28,8 +28,8 @@ struct RepairContext;
 struct UploadPartRequest;
 
 // Synchronizes this core's replica with the cores that own the same tokens on other nodes, and
-// serves their requests. docs/manual/repair.md describes the protocol. One instance per core, which
-// lives as long as the process. Each function covers this core's tokens only, and runs in the
+// serves their requests. docs/internals/repair.md describes the protocol. One instance per core,
+// which lives as long as the process. Each function covers this core's tokens only, and runs in the
 // catch_up class.
 //
 // Success means that each destination has synced everything that any source had synced at the call,

@@ -8,7 +8,7 @@
 #include "storage/lsm/manifest.h"
 
 // The messages of file streaming, from a receiving core to a source core. See
-// docs/manual/topology.md.
+// docs/internals/topology.md.
 namespace widecore::convergence {
 
 // For opening a stream and for each batch. The source may have to merge and write some large files

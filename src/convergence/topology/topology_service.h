@@ -8,8 +8,8 @@
 
 namespace widecore::convergence {
 
-// The local node's part in changes of the topology: see docs/manual/topology.md. One instance per
-// node, used on core 0 only.
+// The local node's part in changes of the topology: see docs/internals/topology.md. One instance
+// per node, used on core 0 only.
 class TopologyService {
  public:
   using ProgressCallback = std::function<void(std::string_view)>;

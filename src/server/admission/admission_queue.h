@@ -36,7 +36,8 @@ inline constexpr size_t kRequestClassCount = 5;
 
 // Holds one core's requests from their arrival until the core has time and memory for them. Each
 // heavy key has a flow of its own, each client has one for each class, and the flows take turns.
-// One SheddingRule applies to each heavy key, and one to each class. See docs/manual/overload.md.
+// One SheddingRule applies to each heavy key, and one to each class. See
+// docs/internals/overload.md.
 // Ownership: the constructing core, until the process ends.
 class AdmissionQueue {
   struct Flow;
