@@ -44,11 +44,16 @@ def run_widecore(*arguments: object, check: bool = True) -> subprocess.Completed
     return result
 
 
-def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 60) -> None:
+def wait_until(
+    condition: Callable[[], object],
+    description: str,
+    timeout_s: float = 60,
+    interval_s: float = 0.05,
+) -> None:
     deadline = time.monotonic() + timeout_s
     while not condition():
         assert time.monotonic() < deadline, f"timeout of {timeout_s} s waiting until {description}"
-        time.sleep(0.05)
+        time.sleep(interval_s)
 
 
 @dataclass(frozen=True)
@@ -71,7 +76,17 @@ class Node:
             return False
 
     def send_signal(self, signal_number: int) -> None:
-        os.kill(self.get_pid(), signal_number)
+        """Returns from SIGSTOP only once the node can answer no further request."""
+        pid = self.get_pid()
+        os.kill(pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            # The cores keep running until the main thread gets a CPU and receives the signal.
+            status = Path(f"/proc/{pid}/status")
+            wait_until(
+                lambda: "(stopped)" in status.read_text(),
+                f"node {self.number} has stopped",
+                interval_s=0.001,
+            )
 
     def kill_process(self) -> None:
         self.send_signal(signal.SIGKILL)

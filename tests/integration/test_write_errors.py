@@ -130,7 +130,7 @@ def test_rejected_writes_store_nothing(start_cluster: StartCluster, is_one_parti
         with pause_node(peers[0]), pause_node(peers[1]):
             send_writes(range(2000, 12_000))
             read_responses(2001)
-            # SIGSTOP is asynchronous, so the first writes can succeed. Wait for a rejection.
+            # Wait for a rejection.
             while next(reversed(error_codes.values())) is None:
                 read_responses(len(error_codes) + 1)
         read_responses(12_000)
