@@ -46,6 +46,9 @@ classified by call stack, on ten of the 160 servers. *Other* is the tunnels and 
 | | Waiting for | The network. A read takes two round trips, whose medians were 14 and 11 ms, against 3 ms at a fifth of the load. 98.5% of the reads over 10 ms waited for a replica, 1.3% for admission, and 0.01% for the disk | Requests. A sampled read over 2 ms took 3.4 ms: 1.5 for the disk, 1.5 for a replica, and 0.1 for admission |
 | | Why last | Slower machines. The 16 slowest servers had a mean read of 167 ms and 52% of steal time; the faster half had 11 ms and 9%. They got fewer requests than the others | More work: the node with the hottest keys gets 13% more reads than the mean |
 
+A second run on one machine had 0.02% of steal time, half the data and memory, and `497d0664`. At 288,000 operations/s the typical read took 0.44 ms, the slowest 1% of reads 1.28 ms, and that of writes 6.4 ms.
+Of its reads over 2 ms, 36% waited mostly for the disk, 32% for CPU time or a stall, 18% for admission, and 14% for a replica. They were not concentrated on the busiest nodes.
+
 **How the limits were counted.** Without batching and acknowledgements, the servers send or receive 6 packets for a read and 10 for a write, which is 6.7 for an operation.
 
 - A machine of the cluster stopped at about 230,000 TCP segments/s, its tunnel's included. If a packet counts once for itself and once for the tunnel, 160 machines carry 2.8 million operations/s. The run needed 16 segments for an operation instead of 13.
