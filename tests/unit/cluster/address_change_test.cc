@@ -62,6 +62,24 @@ TEST_F(AddressChangeTest, DiskFromBeforeAMoveStartsAtItsOldAddress) {
   expect_known_addresses();
 }
 
+TEST_F(AddressChangeTest, KnownIssueDiskFromBeforeAMoveExitsOnceIfItStartsAlone) {
+  const SimulatedDisk::Snapshot old_disk = node.machine->get_disk().take_snapshot();
+  SimulatedMachine& spare = move_node(node);
+  expect_known_addresses();
+  node.machine->cut_power();
+  cluster.simulation.swap_addresses(*node.machine, spare);
+  node.options.client_address.ip = node.machine->get_address();
+  node.machine->get_disk().restore_snapshot(old_disk);
+  cluster.simulation.isolate_machine(*node.machine);
+  MetadataCluster::start_node(node);
+  ASSERT_OK(cluster.wait_for_start(node));
+  cluster.simulation.heal_network();
+  cluster.simulation.run_for(10s);
+  const bool is_running = node.machine->is_running();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_running), "is_running");
+  expect_known_addresses();
+}
+
 TEST_F(AddressChangeTest, NodeWithLostFilesKeepsItsIdAtTheAddressOfAnotherMember) {
   TestNode& other = cluster.nodes[1];
   const NodeId id = node.get_id();
