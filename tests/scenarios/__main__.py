@@ -21,7 +21,7 @@ from scenarios.monitor import fetch_metrics
 from scenarios.plot import draw_recording
 from scenarios.report import check_answers, format_report
 from scenarios.runner import SCENARIOS, record_scenario
-from scenarios.throttling import throttle_disk
+from scenarios.throttled_cluster import ThrottledCluster
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -130,7 +130,7 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     options = Options(**{each.name: getattr(arguments, each.name) for each in fields(Options)})
     layout = ClusterOptions(arguments.nodes, arguments.cores_per_node)
-    cluster = LocalCluster(arguments.directory.resolve(), slot=1, options=layout)
+    cluster = ThrottledCluster(arguments.directory.resolve(), slot=1, options=layout)
     cluster.set_address_prefix(os.environ.get("WIDECORE_ADDRESS_PREFIX", "127.0.1."))
     bench_arguments = [
         "bench",
@@ -151,10 +151,9 @@ def run_scenarios(arguments: argparse.Namespace) -> bool:
         )  # Loads the users.
         wait_for_backlogs(cluster)
         if arguments.disk_iops or arguments.disk_mib_s:
-            for node in cluster.nodes:
-                disk_limits.enter_context(
-                    throttle_disk(node, arguments.disk_iops, arguments.disk_mib_s)
-                )
+            disk_limits.enter_context(
+                cluster.throttle_disks(arguments.disk_iops, arguments.disk_mib_s)
+            )
         # Fills the caches.
         run_widecore(
             *bench_arguments,

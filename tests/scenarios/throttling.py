@@ -1,14 +1,18 @@
 """Slow disks and slow links. Both need real root."""
 
 import os
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
+from tempfile import mkdtemp
 
 from faults.injection import run_tool
 from harness.cluster import Node
 
-CGROUP_ROOT = Path("/sys/fs/cgroup")
+IS_CGROUP_VERSION_1 = Path("/sys/fs/cgroup/blkio").exists()
+DISK_CGROUP_ROOT = Path("/sys/fs/cgroup/blkio" if IS_CGROUP_VERSION_1 else "/sys/fs/cgroup")
+CGROUP_PREFIX = "widecore-scenario-"
 
 
 def find_disk_number(directory: Path) -> str:
@@ -20,16 +24,16 @@ def find_disk_number(directory: Path) -> str:
 
 
 @contextmanager
-def throttle_disk(node: Node, requests_per_second: int, mib_per_second: int = 0) -> Iterator[None]:
-    """Limits the reads and the writes of the node's process, in a cgroup. 0 is unlimited."""
-    disk = find_disk_number(node.data_directory)
-    is_version_1 = (CGROUP_ROOT / "blkio").exists()
-    root = CGROUP_ROOT / "blkio" if is_version_1 else CGROUP_ROOT
-    group = root / f"widecore-scenario-{os.getpid()}-{node.get_pid()}"
+def create_disk_cgroup(
+    directory: Path, requests_per_second: int, mib_per_second: int
+) -> Iterator[Path]:
+    """Yields cgroup.procs of a cgroup that limits the disk of `directory`. 0 is unlimited."""
+    disk = find_disk_number(directory)
+    group = Path(mkdtemp(prefix=CGROUP_PREFIX, dir=DISK_CGROUP_ROOT))
 
     def set_limits(iops: int, bps: int) -> None:
         for unit, limit in {"iops": iops, "bps": bps}.items():
-            if is_version_1:
+            if IS_CGROUP_VERSION_1:
                 for operation in ("read", "write"):
                     path = group / f"blkio.throttle.{operation}_{unit}_device"
                     path.write_text(f"{disk} {limit}")
@@ -37,16 +41,34 @@ def throttle_disk(node: Node, requests_per_second: int, mib_per_second: int = 0)
                 value = limit or "max"
                 (group / "io.max").write_text(f"{disk} r{unit}={value} w{unit}={value}")
 
-    group.mkdir()
     try:
-        (group / "cgroup.procs").write_text(str(node.get_pid()))
         set_limits(requests_per_second, mib_per_second << 20)
-        yield
+        yield group / "cgroup.procs"
     finally:
         set_limits(0, 0)
-        with suppress(ProcessLookupError):
-            (root / "cgroup.procs").write_text(str(node.get_pid()))
+        move_processes(group / "cgroup.procs", DISK_CGROUP_ROOT / "cgroup.procs")
         group.rmdir()
+
+
+def move_processes(source_list: Path, destination_list: Path) -> None:
+    for pid in source_list.read_text().split():
+        with suppress(ProcessLookupError):
+            destination_list.write_text(pid)
+
+
+@contextmanager
+def throttle_disk(node: Node, requests_per_second: int) -> Iterator[None]:
+    """Limits the reads and the writes of the node's process. Its earlier limits then return."""
+    pid = str(node.get_pid())
+    groups = Path(f"/proc/{pid}/cgroup").read_text()
+    match = re.search(rf":/({CGROUP_PREFIX}\w+)$", groups, re.MULTILINE)
+    previous_list = DISK_CGROUP_ROOT / (match[1] if match else "") / "cgroup.procs"
+    with create_disk_cgroup(node.data_directory, requests_per_second, 0) as process_list:
+        process_list.write_text(pid)
+        try:
+            yield
+        finally:
+            move_processes(process_list, previous_list)
 
 
 @contextmanager
