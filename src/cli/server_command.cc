@@ -1,6 +1,7 @@
 #include <csignal>
 #include <map>
 
+#include "backup/snapshot_format.h"
 #include "cli/commands.h"
 #include "server/automation/safe_restart.h"
 #include "server/cgroup_limits.h"
@@ -52,6 +53,7 @@ Result<int> run_server(const ServerArguments& arguments) {
   ASSIGN_OR_RETURN(const server::Configuration fitted,
                    server::fit_to_limits(configuration, server::read_cgroup_limits(), cpus));
   RuntimeOptions options = server::make_runtime_options(fitted, cpus);
+  options.isolated_directory = backup::get_snapshots_directory(configuration.data_directory);
   Event reload_request;
   Event restart_request;
   options.handle_signal = [&](int signal_number) {

@@ -30,7 +30,7 @@ template <typename Function,
 Task<Result<T>> run_file_job(std::string_view operation, std::string_view path, Function function) {
   FileDriver& driver = get_current_core().get_backend().get_file_driver();
   std::optional<SystemResult<T>> result;
-  co_await driver.run_blocking_job([&] { result.emplace(function(driver)); });
+  co_await driver.run_blocking_job(path, [&] { result.emplace(function(driver)); });
   if (!*result) co_return make_file_error(operation, path, result->error());
   if constexpr (std::is_void_v<T>) {
     co_return {};
@@ -162,14 +162,14 @@ Task<Result<>> remove_file(std::string path) {
 }
 
 Task<Result<>> rename_file(std::string old_path, std::string new_path) {
-  co_return co_await run_file_job("rename", old_path + " to " + new_path, [&](FileDriver& driver) {
+  co_return co_await run_file_job("rename " + old_path + " to", new_path, [&](FileDriver& driver) {
     return driver.rename_file(old_path, new_path);
   });
 }
 
 Task<Result<>> link_file(std::string existing_path, std::string new_path) {
   co_return co_await run_file_job(
-      "link", existing_path + " to " + new_path,
+      "link " + existing_path + " to", new_path,
       [&](FileDriver& driver) { return driver.link_file(existing_path, new_path); });
 }
 
@@ -220,6 +220,10 @@ Task<Result<>> lock_directory(std::string path) {
 Task<Result<DiskSpace>> get_disk_space(std::string path) {
   co_return co_await run_file_job("query free space of", path,
                                   [&](FileDriver& driver) { return driver.get_disk_space(path); });
+}
+
+Duration get_isolated_directory_wait() {
+  return get_current_core().get_backend().get_isolated_directory_wait();
 }
 
 // An unreadable sector yields zeros, which fail the checksum of the caller.

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "runtime/aligned_buffer.h"
+#include "runtime/clock.h"
 #include "runtime/task.h"
 
 // Files and directories. No function blocks the core. Errors, unless stated otherwise: not_found,
@@ -106,6 +107,9 @@ Task<Result<>> sync_directory(std::string path);
 Task<Result<>> lock_directory(std::string path);
 // Describes the filesystem that holds `path`.
 Task<Result<DiskSpace>> get_disk_space(std::string path);
+// How long the oldest running operation of any core in RuntimeOptions::isolated_directory has
+// blocked its thread, or 0.
+Duration get_isolated_directory_wait();
 
 Task<Result<ByteBuffer>> read_whole_file(std::string path);
 // Durably replaces the contents of `path`, through `path` + ".tmp". After a crash the file holds

@@ -11,14 +11,16 @@ namespace widecore {
 Task<uint64_t> read_machine_fingerprint(std::string directory) {
   FileDriver& driver = get_current_core().get_backend().get_file_driver();
   std::string location;
-  co_await driver.run_blocking_job([&] { location = driver.describe_location(directory); });
+  co_await driver.run_blocking_job(directory,
+                                   [&] { location = driver.describe_location(directory); });
   co_return compute_hash(location) | 1;
 }
 
 Task<Result<void*>> map_shared_memory(std::string path, size_t size_bytes) {
   FileDriver& driver = get_current_core().get_backend().get_file_driver();
   SystemResult<void*> memory;
-  co_await driver.run_blocking_job([&] { memory = driver.map_shared_memory(path, size_bytes); });
+  co_await driver.run_blocking_job(path,
+                                   [&] { memory = driver.map_shared_memory(path, size_bytes); });
   if (memory) co_return *memory;
   if (memory.error() == EWOULDBLOCK) {
     co_return make_error(ErrorCode::conflict, "{} is in use by another process", path);

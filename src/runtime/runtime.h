@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
@@ -26,6 +27,9 @@ struct RuntimeOptions {
   Duration disk_batching_interval = 0us;
   // A task that uses more CPU time without yielding is logged with a backtrace. 0 disables this.
   Duration stall_threshold = 0us;
+  // If not empty, a directory whose filesystem may stall without delaying any operation on other
+  // paths. Paths are matched by this prefix. Its parent must be on the data device.
+  std::string isolated_directory;
   // Delivers SIGTERM and SIGINT to wait_for_termination_signal().
   bool handles_signals = false;
   // With `handles_signals`, it is called on core 0 for each SIGHUP and SIGURG, also before the main

@@ -47,6 +47,8 @@ class FileHandle {
   size_t alignment = kDiskAlignment;
   uint64_t size_bytes = 0;
   bool has_other_links = false;
+  // The file is in RuntimeOptions::isolated_directory, and not on the data device.
+  bool is_on_other_device = false;
 };
 
 class FileDriver {
@@ -54,7 +56,8 @@ class FileDriver {
   virtual ~FileDriver() = default;
 
   // Runs `job` away from the core. All the other functions block, so only a job calls them.
-  virtual Task<> run_blocking_job(absl::FunctionRef<void()> job) = 0;
+  // `path`, which the job accesses, selects its thread and is needed only during this call.
+  virtual Task<> run_blocking_job(std::string_view path, absl::FunctionRef<void()> job) = 0;
 
   virtual SystemResult<std::unique_ptr<FileHandle>> open_file(const std::string& path,
                                                               OpenMode mode) = 0;
@@ -143,6 +146,8 @@ class Backend {
   virtual void send_to_core(CoreId destination, ReadyTask task) = 0;
   virtual Task<> run_auxiliary_job(absl::FunctionRef<void()> job) = 0;
   virtual Task<> run_transfer_job(absl::FunctionRef<void()> job) = 0;
+  // See get_isolated_directory_wait().
+  virtual Duration get_isolated_directory_wait() = 0;
   virtual void exit_process(int exit_status) = 0;
 
   virtual FileDriver& get_file_driver() = 0;

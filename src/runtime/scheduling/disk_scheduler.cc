@@ -63,7 +63,12 @@ Task<SystemResult<size_t>> DiskScheduler::transfer_data(FileHandle& file, DiskRe
     DiskRequest unit{request.operation, request.offset + transferred, request.data + transferred,
                      request.size - transferred};
     SystemResult<size_t> count;
-    if (is_background(scheduling_class)) {
+    if (file.is_on_other_device) [[unlikely]] {
+      // It may be a partition of the same disk, so it is paced. It may stall, so it holds no
+      // allowance or read slot, and its latency is not sampled.
+      if (is_background(scheduling_class)) co_await wait_for_budget(scheduling_class, unit.size);
+      count = co_await file.execute_request(unit);
+    } else if (is_background(scheduling_class)) {
       unit.size = std::min(unit.size, kUnitBytes);
       const double cost = get_cost(unit.size);
       co_await acquire_cost(scheduling_class, cost);
@@ -104,7 +109,9 @@ Task<SystemResult<size_t>> DiskScheduler::transfer_data(FileHandle& file, DiskRe
 
 Task<SystemResult<size_t>> DiskScheduler::execute_command(FileHandle& file, DiskRequest request) {
   const SchedulingClass scheduling_class = get_scheduling_class();
-  if (!is_background(scheduling_class)) co_return co_await file.execute_request(request);
+  if (!is_background(scheduling_class) || file.is_on_other_device) {
+    co_return co_await file.execute_request(request);
+  }
   add_cost_in_flight(scheduling_class, 1);
   const SystemResult<size_t> result = co_await file.execute_request(request);
   add_cost_in_flight(scheduling_class, -1);

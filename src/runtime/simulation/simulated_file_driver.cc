@@ -126,7 +126,8 @@ void SimulatedFileDriver::abandon_pending_writes() {
   }
 }
 
-Task<> SimulatedFileDriver::run_blocking_job(absl::FunctionRef<void()> job) {
+Task<> SimulatedFileDriver::run_blocking_job(std::string_view /*path*/,
+                                             absl::FunctionRef<void()> job) {
   co_await sleep_for(draw_latency() / 2);
   job();
   co_await sleep_for(draw_latency() / 2);

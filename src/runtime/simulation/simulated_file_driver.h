@@ -19,7 +19,7 @@ class SimulatedFileDriver final : public FileDriver {
   // For the end of the process: a write in progress may reach the disk, unsynced.
   void abandon_pending_writes();
 
-  Task<> run_blocking_job(absl::FunctionRef<void()> job) override;
+  Task<> run_blocking_job(std::string_view path, absl::FunctionRef<void()> job) override;
   SystemResult<std::unique_ptr<FileHandle>> open_file(const std::string& path,
                                                       OpenMode mode) override;
   SystemResult<> remove_file(const std::string& path) override;

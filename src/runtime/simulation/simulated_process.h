@@ -25,6 +25,8 @@ class SimulatedBackend final : public Backend {
   void send_to_core(CoreId destination, ReadyTask task) override;
   Task<> run_auxiliary_job(absl::FunctionRef<void()> job) override;
   Task<> run_transfer_job(absl::FunctionRef<void()> job) override;
+  // Simulated file operations share no thread, so no directory is isolated.
+  Duration get_isolated_directory_wait() override { return {}; }
   void exit_process(int exit_status) override;
   FileDriver& get_file_driver() override;
   NetworkDriver& get_network_driver() override;

@@ -156,6 +156,7 @@ void stop_worker_threads(RuntimeContext& context) {
   for (CoreLinks& links : context.cores) {
     links.file_thread.stop_thread();
     links.transfer_thread.stop_thread();
+    links.isolated_file_thread.get_thread().stop_thread();
   }
 }
 
@@ -204,6 +205,9 @@ Result<int> run_runtime(const RuntimeOptions& options, std::function<Task<int>()
                                                   context->options.auxiliary_cpus);
     context->cores[core].transfer_thread.start_thread(fmt::format("transfers-{}", core),
                                                       context->options.auxiliary_cpus);
+    if (options.isolated_directory.empty()) continue;
+    context->cores[core].isolated_file_thread.get_thread().start_thread(
+        fmt::format("isolated-{}", core), context->options.auxiliary_cpus);
   }
   set_heap_budget(options.memory_bytes_per_core * options.core_count, options.core_count);
   Result<> result = run_cores(*context, main_task, signals);

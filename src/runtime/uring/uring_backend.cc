@@ -179,8 +179,9 @@ bool UringBackend::publish_messages() {
   std::erase_if(unpublished_channels_,
                 [](Channel* channel) { return channel->publish_messages(); });
   bool is_published = unpublished_channels_.empty();
-  for (WorkerClient* client : {&links_.auxiliary_client, &links_.resolver_client,
-                               &links_.file_client, &links_.transfer_client}) {
+  for (WorkerClient* client :
+       {&links_.auxiliary_client, &links_.resolver_client, &links_.file_client,
+        &links_.transfer_client, &links_.isolated_file_thread.get_client()}) {
     Channel& channel = client->get_request_channel();
     if (channel.get_overflow_count() > 0) [[unlikely]]
       is_published &= channel.publish_messages();
@@ -247,6 +248,14 @@ Task<> UringBackend::run_auxiliary_job(absl::FunctionRef<void()> job) {
 
 Task<> UringBackend::run_transfer_job(absl::FunctionRef<void()> job) {
   return links_.transfer_client.run_job(job);
+}
+
+Duration UringBackend::get_isolated_directory_wait() {
+  Duration wait{};
+  for (const CoreLinks& core : context_.cores) {
+    wait = std::max(wait, core.isolated_file_thread.get_job_duration());
+  }
+  return wait;
 }
 
 void UringBackend::exit_process(int exit_status) {

@@ -21,7 +21,8 @@ struct CoreLinks {
       : auxiliary_client(auxiliary_thread, mailbox),
         resolver_client(resolver_thread, mailbox),
         file_client(file_thread, mailbox),
-        transfer_client(transfer_thread, mailbox) {}
+        transfer_client(transfer_thread, mailbox),
+        isolated_file_thread(mailbox) {}
 
   Mailbox mailbox;
   WorkerThread file_thread;
@@ -30,6 +31,7 @@ struct CoreLinks {
   WorkerClient resolver_client;
   WorkerClient file_client;
   WorkerClient transfer_client;
+  IsolatedFileThread isolated_file_thread;
   std::vector<Channel*> channels_to_cores;
 };
 
@@ -74,6 +76,7 @@ class UringBackend final : public Backend {
   void send_to_core(CoreId destination, ReadyTask task) override;
   Task<> run_auxiliary_job(absl::FunctionRef<void()> job) override;
   Task<> run_transfer_job(absl::FunctionRef<void()> job) override;
+  Duration get_isolated_directory_wait() override;
   void exit_process(int exit_status) override;
   FileDriver& get_file_driver() override { return file_driver_; }
   NetworkDriver& get_network_driver() override { return network_driver_; }
@@ -99,7 +102,8 @@ class UringBackend final : public Backend {
   FastClock clock_;
   Core core_;
   IoRing ring_;
-  UringFileDriver file_driver_{ring_, links_.file_client, context_.options.disk_batching_interval};
+  UringFileDriver file_driver_{ring_, links_.file_client, links_.isolated_file_thread,
+                               context_.options};
   UringNetworkDriver network_driver_{ring_, links_.resolver_client};
   WakeupPoll wakeup_poll_{*this};
   std::optional<StallDetector> stall_detector_;

@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
+#include <sys/uio.h>
 #include <sys/utsname.h>
 #include <sys/vfs.h>
 
@@ -47,6 +48,41 @@ bool has_ext4_journal(dev_t device) {
   return file >> task_id && task_id != "<none>";
 }
 
+Task<SystemResult<size_t>> execute_in_ring(DiskBatcher& batcher, int descriptor,
+                                           DiskRequest request, bool can_write_block) {
+  while (true) {
+    const int result = co_await DiskBatcher::Request(batcher, descriptor, request, can_write_block);
+    if (result >= 0) co_return result;
+    if (result != -EINTR && result != -EAGAIN) co_return std::unexpected(-result);
+  }
+}
+
+ssize_t make_system_call(int descriptor, const DiskRequest& request) {
+  const iovec buffer{request.data, request.size};
+  const auto offset = static_cast<off_t>(request.offset);
+  switch (request.operation) {
+    case DiskOperation::read:
+      return preadv(descriptor, &buffer, 1, offset);
+    case DiskOperation::write:
+      return pwritev(descriptor, &buffer, 1, offset);
+    case DiskOperation::synced_write:
+      return pwritev2(descriptor, &buffer, 1, offset, RWF_DSYNC);
+    case DiskOperation::sync:
+      return fdatasync(descriptor);
+    case DiskOperation::allocate:
+      return fallocate(descriptor, 0, 0, static_cast<off_t>(request.size));
+  }
+  std::unreachable();
+}
+
+SystemResult<size_t> execute_blocking(int descriptor, const DiskRequest& request) {
+  while (true) {
+    const ssize_t result = make_system_call(descriptor, request);
+    if (result >= 0) return result;
+    if (errno != EINTR) return std::unexpected(errno);
+  }
+}
+
 class UringFile final : public FileHandle {
  public:
   UringFile(DiskBatcher& batcher, WorkerClient& worker, FileDescriptor descriptor,
@@ -67,12 +103,7 @@ class UringFile final : public FileHandle {
   }
 
   Task<SystemResult<size_t>> execute_request(DiskRequest request) override {
-    while (true) {
-      const int result =
-          co_await DiskBatcher::Request(batcher_, descriptor_.get(), request, can_write_block_);
-      if (result >= 0) co_return result;
-      if (result != -EINTR && result != -EAGAIN) co_return std::unexpected(-result);
-    }
+    return execute_in_ring(batcher_, descriptor_.get(), request, can_write_block_);
   }
 
   SystemResult<> truncate_to(uint64_t size) override {
@@ -86,7 +117,53 @@ class UringFile final : public FileHandle {
   const bool can_write_block_;
 };
 
+// A file in RuntimeOptions::isolated_directory. Another device is not accessed through the ring,
+// because FUSE executes a direct write in the submitting thread, and because stalled requests would
+// occupy the kernel's I/O workers, which the commit log needs.
+class IsolatedFile final : public FileHandle {
+ public:
+  IsolatedFile(DiskBatcher& batcher, IsolatedFileThread& thread, FileDescriptor descriptor,
+               bool can_write_block)
+      : batcher_(batcher),
+        thread_(thread),
+        descriptor_(std::move(descriptor)),
+        can_write_block_(can_write_block) {}
+
+  ~IsolatedFile() override {
+    if (current_core != nullptr) thread_.close_descriptor(std::move(descriptor_));
+  }
+
+  Task<SystemResult<size_t>> execute_request(DiskRequest request) override {
+    if (!is_on_other_device) {
+      co_return co_await execute_in_ring(batcher_, descriptor_.get(), request, can_write_block_);
+    }
+    SystemResult<size_t> result;
+    co_await thread_.run_job([&] { result = execute_blocking(descriptor_.get(), request); });
+    co_return result;
+  }
+
+  SystemResult<> truncate_to(uint64_t size) override {
+    return check_call(ftruncate(descriptor_.get(), size));
+  }
+
+ private:
+  DiskBatcher& batcher_;
+  IsolatedFileThread& thread_;
+  FileDescriptor descriptor_;
+  const bool can_write_block_;
+};
+
 }  // namespace
+
+bool UringFileDriver::is_isolated(std::string_view path) const {
+  const size_t size = isolated_directory_.size();
+  return size != 0 && path.starts_with(isolated_directory_) &&
+         (path.size() == size || path[size] == '/');
+}
+
+Task<> UringFileDriver::run_blocking_job(std::string_view path, absl::FunctionRef<void()> job) {
+  return is_isolated(path) ? isolated_thread_.run_job(job) : worker_.run_job(job);
+}
 
 SystemResult<std::unique_ptr<FileHandle>> UringFileDriver::open_file(const std::string& path,
                                                                      OpenMode mode) {
@@ -109,9 +186,17 @@ SystemResult<std::unique_ptr<FileHandle>> UringFileDriver::open_file(const std::
   struct stat status{};
   RETURN_IF_ERROR(check_call(fstat(descriptor.get(), &status)));
   if (S_ISDIR(status.st_mode)) return std::unexpected(EISDIR);
-  auto file =
-      std::make_unique<UringFile>(batcher_, worker_, std::move(descriptor),
-                                  mode != OpenMode::read_only && has_ext4_journal(status.st_dev));
+  const bool can_write_block = mode != OpenMode::read_only && has_ext4_journal(status.st_dev);
+  std::unique_ptr<FileHandle> file;
+  if (is_isolated(path)) {
+    struct stat parent{};
+    RETURN_IF_ERROR(check_call(stat(get_parent_directory(isolated_directory_).c_str(), &parent)));
+    file = std::make_unique<IsolatedFile>(batcher_, isolated_thread_, std::move(descriptor),
+                                          can_write_block);
+    file->is_on_other_device = status.st_dev != parent.st_dev;
+  } else {
+    file = std::make_unique<UringFile>(batcher_, worker_, std::move(descriptor), can_write_block);
+  }
   file->size_bytes = status.st_size;
   file->has_other_links = status.st_nlink > 1;
   // A device that accepts 512-byte sectors usually emulates them, and reads whole pages faster.
@@ -158,6 +243,11 @@ SystemResult<std::vector<DirectoryEntry>> UringFileDriver::list_directory(const 
     if (entry == nullptr) return entries;
     const std::string_view name = entry->d_name;
     if (name == "." || name == "..") continue;
+    if (fmt::format("{}/{}", path, name) == isolated_directory_) {
+      // If it is a mount point, fstatat() would wait for its filesystem.
+      entries.push_back({std::string(name), entry->d_type == DT_DIR});
+      continue;
+    }
     struct stat status{};
     if (fstatat(dirfd(directory.get()), entry->d_name, &status, AT_SYMLINK_NOFOLLOW) == 0) {
       entries.push_back(

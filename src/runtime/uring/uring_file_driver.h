@@ -3,19 +3,26 @@
 #include <vector>
 
 #include "runtime/core/backend.h"
+#include "runtime/runtime.h"
 #include "runtime/uring/disk_batcher.h"
+#include "runtime/uring/isolated_file_thread.h"
 #include "runtime/uring/worker_thread.h"
 
 namespace widecore {
 
 // Reads, writes and syncs through the core's io_uring. Everything that touches filesystem metadata,
-// closing included, runs on the core's own worker thread.
+// closing included, runs on the core's own worker thread. RuntimeOptions::isolated_directory has a
+// second thread, which also does the reads, writes and syncs if it is on another device.
 class UringFileDriver final : public FileDriver {
  public:
-  UringFileDriver(IoRing& ring, WorkerClient& worker, Duration batching_interval)
-      : batcher_(ring, batching_interval), worker_(worker) {}
+  UringFileDriver(IoRing& ring, WorkerClient& worker, IsolatedFileThread& isolated_thread,
+                  const RuntimeOptions& options)
+      : batcher_(ring, options.disk_batching_interval),
+        worker_(worker),
+        isolated_thread_(isolated_thread),
+        isolated_directory_(options.isolated_directory) {}
 
-  Task<> run_blocking_job(absl::FunctionRef<void()> job) override { return worker_.run_job(job); }
+  Task<> run_blocking_job(std::string_view path, absl::FunctionRef<void()> job) override;
   SystemResult<std::unique_ptr<FileHandle>> open_file(const std::string& path,
                                                       OpenMode mode) override;
   SystemResult<> remove_file(const std::string& path) override;
@@ -32,8 +39,12 @@ class UringFileDriver final : public FileDriver {
   std::string describe_location(const std::string& path) override;
 
  private:
+  bool is_isolated(std::string_view path) const;
+
   DiskBatcher batcher_;
   WorkerClient& worker_;
+  IsolatedFileThread& isolated_thread_;
+  const std::string isolated_directory_;
   std::vector<FileDescriptor> locked_directories_;  // Used by the worker thread.
 };
 

@@ -28,6 +28,8 @@ constexpr Duration kQueryTimeout = 500ms;
 constexpr Duration kPingTimeout = 1s;
 // For one write of the commit log, without its time in the queue, so load alone does not reach it.
 constexpr Duration kLogStallTimeout = 5s;
+// For one operation on the filesystem of the snapshots.
+constexpr Duration kSnapshotStallTimeout = 5s;
 constexpr std::string_view kMetadataSubject = "schema and membership changes";
 // The timestamps of writes come from the clocks of clients and nodes, and the highest one wins.
 constexpr Duration kMaxClockSkew = 1s;
@@ -139,6 +141,12 @@ Task<NodeHealth> assess_local_health(Node& node) {
   if (health.is_complete_replica && co_await is_any_core_loading_cache(node)) {
     health.problems.emplace_back(kCacheLoadProblem);
     health.is_loading_cache = true;
+  }
+  if (const Duration wait = get_isolated_directory_wait(); wait > kSnapshotStallTimeout) {
+    health.problems.push_back(
+        fmt::format("has waited {:.0f} s for the filesystem of its snapshots, which delays "
+                    "snapshots, backups, restores and erasures",
+                    to_seconds(wait)));
   }
   if (const size_t count = node.get_dropped_tables().count_pending_snapshots()) {
     health.problems.push_back(fmt::format("has {} pending snapshots of dropped tables", count));
