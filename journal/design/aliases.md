@@ -64,6 +64,19 @@ It had two siblings, because a load backdates its rows: a late value replaced a 
 | Copy the whole partition from the write's timestamp on | Correct and short, but a backfill of a wide partition is quadratic, and rows that the job has dropped return |
 | Copy what competes with the write, and narrow the tombstones to its rows | Chosen |
 
+### The timestamp of a copied item
+
+The first version copied live items with their original timestamps. A deletion dated below the load then turned the list `[1]` into `[1, 1]`: the loaded element survived,
+and its original has another path. Elements that the job had dropped returned in the same way, and old values replaced loaded ones. The tests had loaded below every write, and had no list.
+
+| Option | Verdict |
+|---|---|
+| Add a column tombstone just below the copied elements | It would hide a later append with a lower timestamp, which the old table shows |
+| Read the added table for the load's timestamp | The load may come later |
+| Lower each copy to just above what it must override | Chosen, and the only one built. The copy outranks the load only if the write or a copied tombstone does |
+
+The copy for a write that is exactly one microsecond below the load ties with it. A late deletion below the added table's timestamp floor is now refused if it has live items to copy.
+
 ### Which writes are late
 
 | Option | Verdict |
@@ -102,6 +115,7 @@ The fault test on real processes gave all its writes two constant timestamps, wh
 ### What remains
 
 - A write that is dated at or below the load's timestamp, and that the job's input lacks, loses to the loaded row. Only the job knows what its input had, so the manual makes this its duty.
+- The replay of a failed logged batch writes only the tables of its record, which does not name the alias. A job that copies the old table before the replay loads a part of the batch.
 - A write from before the addition that has reached no quorum, as at `ONE` on a node that then died, may be missed by the measurement or by the read. The job's input can miss it too.
 
 The first version also forgot the bound with `DROP ALIAS` and in a restore, which doubled as the way out after clocks had been far ahead. The bound now stays with the table, a restore raises it

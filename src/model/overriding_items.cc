@@ -1,8 +1,10 @@
 #include "model/overriding_items.h"
 
+#include <algorithm>
 #include <set>
 #include <vector>
 
+#include "model/list_assignment.h"
 #include "model/merge.h"
 #include "model/omitted_cells.h"
 #include "model/partition_transform.h"
@@ -60,11 +62,24 @@ ByteBuffer narrow_tombstone(Tombstone tombstone, const PartitionView& write) {
   return output;
 }
 
+// Gives a live item the least timestamp that keeps it above `max_overridden_timestamp`.
+Liveness lower_timestamp(Liveness liveness, Timestamp max_overridden_timestamp, WallSeconds now) {
+  if (liveness.is_live(now) && liveness.timestamp > max_overridden_timestamp) {
+    liveness.timestamp = max_overridden_timestamp + 1;
+  }
+  return liveness;
+}
+
 // Selects everything but the stored partition tombstone.
 class ItemSelector {
  public:
-  ItemSelector(PartitionView write, Timestamp min_timestamp, PartitionView stored, WallSeconds now)
-      : write_(write), stored_(stored), min_timestamp_(min_timestamp), now_(now) {}
+  ItemSelector(PartitionView write, TimestampRange timestamps, PartitionView stored,
+               WallSeconds now)
+      : write_(write),
+        stored_(stored),
+        min_timestamp_(timestamps.min),
+        max_overridden_timestamp_(std::max(timestamps.max, stored.header.tombstone.timestamp)),
+        now_(now) {}
 
   bool has_placeholder() const { return has_placeholder_; }
 
@@ -77,7 +92,8 @@ class ItemSelector {
     append_header(output, {},
                   select_cells(CellCursor(write_.header.static_cells),
                                CellCursor(stored_.header.static_cells),
-                               /*is_row_deleted=*/static_cast<bool>(write_.header.tombstone)));
+                               /*is_row_deleted=*/static_cast<bool>(write_.header.tombstone),
+                               max_overridden_timestamp_));
     EntryWriter writer(output);
     EntryCursor written(write_.entries);
     for (EntryCursor entry(stored_.entries); entry.is_valid(); entry.advance()) {
@@ -106,22 +122,37 @@ class ItemSelector {
                                 range_tombstone;
     const bool has_marker =
         (is_row_deleted || written_row.marker) && row.marker.timestamp >= min_timestamp_;
-    writer.append_row(entry.get_position(),
-                      has_marker ? raise_expiry(row.marker, now_) : Liveness(),
-                      select_cells(written_row.get_cells(), row.get_cells(), is_row_deleted),
-                      row_tombstone, range_tombstone);
+    const Timestamp row_timestamp =
+        std::max({max_overridden_timestamp_, row_tombstone.timestamp, range_tombstone.timestamp});
+    const Liveness marker = lower_timestamp(raise_expiry(row.marker, now_), row_timestamp, now_);
+    writer.append_row(
+        entry.get_position(), has_marker ? marker : Liveness(),
+        select_cells(written_row.get_cells(), row.get_cells(), is_row_deleted, row_timestamp),
+        row_tombstone, range_tombstone);
   }
 
   // A tombstone of the row would also delete another version of each cell that outlives it.
-  std::span<Cell> select_cells(CellCursor written, CellCursor stored, bool is_row_deleted) {
+  // `row_timestamp` is the greatest of the write and of the row's tombstones.
+  std::span<Cell> select_cells(CellCursor written, CellCursor stored, bool is_row_deleted,
+                               Timestamp row_timestamp) {
     const CellScope scope(written, stored, min_timestamp_);
     cells_.clear();
+    Timestamp column_timestamp = row_timestamp;
     for (Cell cell; stored.read_next(cell);) {
       if (cell.liveness.timestamp < min_timestamp_) continue;
       // A placeholder stands for all elements of its column.
       has_placeholder_ |= is_placeholder(cell);
       if (!is_row_deleted && !scope.contains_cell(cell)) continue;
       renew_cell(cell, now_, now_);
+      if (!cells_.empty() && cells_.back().column_id != cell.column_id) {
+        column_timestamp = row_timestamp;
+      }
+      // A column tombstone or an assignment marker precedes the cells that it can cover.
+      if (!cell.is_deleted) {
+        cell.liveness = lower_timestamp(cell.liveness, column_timestamp, now_);
+      } else if (cell.path.empty() || is_assignment_marker(cell)) {
+        column_timestamp = std::max(column_timestamp, cell.liveness.timestamp);
+      }
       cells_.push_back(cell);
     }
     return cells_;
@@ -130,6 +161,7 @@ class ItemSelector {
   const PartitionView write_;
   const PartitionView stored_;
   const Timestamp min_timestamp_;
+  const Timestamp max_overridden_timestamp_;  // Of the write and the stored partition tombstone.
   const WallSeconds now_;
   std::vector<Cell> cells_;
   bool has_placeholder_ = false;
@@ -155,9 +187,9 @@ ByteBuffer encode_written_ranges(Bytes write) {
   return ranges;
 }
 
-Result<ByteBuffer> select_overriding_items(Bytes write, Timestamp min_timestamp, Bytes stored,
+Result<ByteBuffer> select_overriding_items(Bytes write, TimestampRange timestamps, Bytes stored,
                                            WallSeconds now) {
-  ItemSelector selector(parse_partition(write), min_timestamp, parse_partition(stored), now);
+  ItemSelector selector(parse_partition(write), timestamps, parse_partition(stored), now);
   ByteBuffer items = selector.select_items();
   if (selector.has_placeholder()) {
     return make_error(ErrorCode::invalid_argument, "a written row is too large to be read");

@@ -75,6 +75,13 @@ inline Timestamp find_min_timestamp(Bytes partition) {
   return timestamp;
 }
 
+inline Timestamp find_max_timestamp(Bytes partition) {
+  Timestamp timestamp = kMissingTimestamp;
+  visit_items(parse_partition(partition),
+              [&](const DataItem& item) { timestamp = std::max(timestamp, item.timestamp); });
+  return timestamp;
+}
+
 // Returns the lowest timestamp of the row markers and of the cells that are not deleted.
 inline Timestamp find_min_value_timestamp(Bytes partition) {
   Timestamp timestamp = kMaxTimestamp;

@@ -4,6 +4,7 @@
 #include "model/overriding_items.h"
 #include "replication/coordinator.h"
 #include "runtime/synchronization.h"
+#include "storage/data_item.h"
 
 namespace widecore::cql {
 namespace {
@@ -67,6 +68,7 @@ Task<Result<>> OverridingItemReader::read_items(const LateWrite& write) {
   CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(write));
   const Bytes partition = source->mutation.partition;
   const ByteBuffer ranges = encode_written_ranges(partition);
+  const TimestampRange timestamps{write.min_timestamp, storage::find_max_timestamp(partition)};
   // A read through the cache may omit old tombstones.
   ReadCommand command{.key = source->mutation.key,
                       .slice = {.ranges = ranges},
@@ -76,9 +78,9 @@ Task<Result<>> OverridingItemReader::read_items(const LateWrite& write) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const ReadResult result, co_await services_.coordinator.read(
                                                      *source->replica_map, command, options_));
-    CO_ASSIGN_OR_RETURN(const ByteBuffer items,
-                        select_overriding_items(partition, write.min_timestamp, result.partition,
-                                                options_.creation_time));
+    CO_ASSIGN_OR_RETURN(
+        const ByteBuffer items,
+        select_overriding_items(partition, timestamps, result.partition, options_.creation_time));
     CO_RETURN_IF_ERROR(add_mutations(write, *source->table, items));
     unread_ranges.clear();
     if (!result.has_more ||

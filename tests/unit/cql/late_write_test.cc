@@ -172,6 +172,55 @@ TEST_P(LateWriteCaseTest, IsOrderedAgainstTheMissedWrites) {
   EXPECT_EQ(select_rows("SELECT c, s, m, v, w FROM a WHERE k IN (1, 2)"), GetParam().expected_rows);
 }
 
+// Loaded list elements have other paths than the originals, so a copy could appear beside them.
+TEST_F(LateWriteTest, WriteBelowTheLoadLeavesLoadedColumnsUnchanged) {
+  for (const std::string_view table : {"v2", "v1"}) {
+    execute_statements(
+        {fmt::format("ALTER TABLE {} ADD (l list<int>, sl list<int> static)", table)});
+  }
+  const std::vector<std::string_view> late_writes = {
+      "DELETE FROM a USING TIMESTAMP 5 WHERE k = {}",
+      "DELETE FROM a USING TIMESTAMP 5 WHERE k = {} AND c > 0",
+      "DELETE FROM a USING TIMESTAMP 5 WHERE k = {} AND c = 1",
+      "DELETE sl, l, m, v FROM a USING TIMESTAMP 5 WHERE k = {} AND c = 1",
+      "INSERT INTO a (k, c, sl, l, m, v) VALUES ({}, 1, [9], [9], {{2: 9}}, '') USING TIMESTAMP 5",
+      "UPDATE a USING TIMESTAMP 2 SET l = l + [9] WHERE k = {} AND c = 1"};
+  for (size_t key = 0; key < late_writes.size(); ++key) {
+    execute_statements({fmt::format("DELETE FROM a USING TIMESTAMP 3 WHERE k = {}", key),
+                        fmt::format("UPDATE a USING TIMESTAMP 40 SET sl = sl + [1], l = l + [1], "
+                                    "m = m + {{1: 1, 2: 2}}, v = 'old' WHERE k = {} AND c = 1",
+                                    key)});
+  }
+  execute_statements({"ALTER ALIAS a FOR v1 ALSO WRITE v2"});
+  for (size_t key = 0; key < late_writes.size(); ++key) {
+    execute_statements({fmt::format("INSERT INTO v2 (k, c, sl, l, m, v) VALUES ({}, 1, [1], [1], "
+                                    "{{1: 1}}, 'loaded') USING TIMESTAMP 10",
+                                    key),
+                        fmt::format(fmt::runtime(late_writes[key]), key)});
+    EXPECT_EQ(select_rows(fmt::format("SELECT sl, l, m, v FROM v2 WHERE k = {}", key)),
+              "[1] [1] {'1': 1} 'loaded'")
+        << late_writes[key];
+  }
+}
+
+// Each write is below the append, and above the copy that the previous write has stored.
+TEST_F(LateWriteTest, CopiedListElementSurvivesLaterLateWrites) {
+  execute_statements({"ALTER TABLE v2 ADD l list<int>", "ALTER TABLE v1 ADD l list<int>",
+                      "UPDATE a USING TIMESTAMP 40 SET l = l + [1] WHERE k = 1 AND c = 1",
+                      "ALTER ALIAS a FOR v1 ALSO WRITE v2",
+                      "INSERT INTO v2 (k, c, l) VALUES (1, 1, [1]) USING TIMESTAMP 10"});
+  for (const std::string_view write :
+       {"DELETE FROM a USING TIMESTAMP 5 WHERE k = 1",
+        "UPDATE a USING TIMESTAMP 15 SET l = [2] WHERE k = 1 AND c = 1",
+        "DELETE FROM a USING TIMESTAMP 20 WHERE k = 1 AND c = 1",
+        "UPDATE a USING TIMESTAMP 25 SET l = l + [3] WHERE k = 1 AND c = 1",
+        "DELETE l FROM a USING TIMESTAMP 30 WHERE k = 1 AND c = 1"}) {
+    execute_statements({write});
+    EXPECT_EQ(select_rows("SELECT l FROM v2"), select_rows("SELECT l FROM v1")) << write;
+  }
+  EXPECT_EQ(select_rows("SELECT l FROM v2"), "[1]");
+}
+
 TEST_F(LateWriteTest, IsOrderedAfterASwitchAndAfterARollback) {
   execute_statements({kPartitionDeletion, "ALTER ALIAS a FOR v1 ALSO WRITE v2"});
   Timestamp timestamp = 20;

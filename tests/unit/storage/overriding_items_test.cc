@@ -45,7 +45,9 @@ ByteBuffer add_overriding_items(Bytes write, Bytes stored) {
     select_from_partition({.slice = {unread_ranges}, .byte_limit = 500, .now = kNow}, stored,
                           result);
     const ByteBuffer items =
-        select_overriding_items(write, find_min_timestamp(write), result.partition, kNow).value();
+        select_overriding_items(write, {find_min_timestamp(write), find_max_timestamp(write)},
+                                result.partition, kNow)
+            .value();
     EXPECT_TRUE(validate_partition(items));
     visit_items(parse_partition(items), [](const DataItem& item) {
       EXPECT_TRUE(item.purge_time == 0 || item.purge_time >= kNow) << item.purge_time;
@@ -91,8 +93,8 @@ TEST(OverridingItemsTest, RefusesARowWhoseColumnsTheReadHasOmitted) {
                             .value = std::string(1000, 'v')}});
   };
   const ByteBuffer stored = omit_largest_columns(encode_cell(20), 100, kNow);
-  EXPECT_FALSE(select_overriding_items(encode_cell(10), 10, stored, kNow));
-  EXPECT_TRUE(select_overriding_items(encode_cell(30), 30, stored, kNow));
+  EXPECT_FALSE(select_overriding_items(encode_cell(10), {10, 10}, stored, kNow));
+  EXPECT_TRUE(select_overriding_items(encode_cell(30), {30, 30}, stored, kNow));
 }
 
 }  // namespace
