@@ -1,5 +1,6 @@
 // Late writes through an alias, whose order against earlier writes only other nodes know.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
@@ -169,6 +170,42 @@ TEST_F(LateWriteTest, NextLeaderCompletesTheMeasurement) {
   EXPECT_EQ(count_rows(survivor, "SELECT k FROM ks.v2"), 0);
   simulation_.run_for(30s);
   EXPECT_EQ(get_missed_timestamp(survivor), 30);
+}
+
+// The coordinator dies while its writes to node 2 are delayed. The record of the batch names only
+// `v1`, and the job copies that table before the replay.
+TEST_F(LateWriteTest, KnownIssueLoadCopiesAPartOfAFailedLoggedBatch) {
+  constexpr size_t kKeyCount = 20;
+  for (const std::string_view text :
+       {"CREATE KEYSPACE one WITH replication = {'class': 'NetworkTopologyStrategy', 'east': 1}",
+        "CREATE TABLE one.v1 (k int PRIMARY KEY)", "CREATE TABLE one.v2 (k int PRIMARY KEY)",
+        "CREATE ALIAS one.a FOR v1"}) {
+    ASSERT_OK(execute_query(kRemoteNode, text));
+  }
+  std::string batch = "BEGIN BATCH ";
+  for (size_t key = 0; key < kKeyCount; ++key) {
+    batch += fmt::format("INSERT INTO one.a (k) VALUES ({}); ", key);
+  }
+  simulation_.run_for(5s);
+  delay_remote_link(2, 30s);
+  machines_[kRemoteNode]->spawn_task([&]() -> Task<> {
+    std::ignore = co_await send_query(kRemoteNode, batch + "APPLY BATCH", ConsistencyLevel::quorum);
+  });
+  simulation_.run_for(100ms);
+  machines_[kRemoteNode]->kill_process();
+
+  ASSERT_OK(execute_query(0, "ALTER ALIAS one.a FOR v1 ALSO WRITE v2"));
+  for (size_t key = 0; key < kKeyCount; ++key) {
+    if (count_rows(0, fmt::format("SELECT k FROM one.v1 WHERE k = {}", key)) == 0) continue;
+    ASSERT_OK(
+        execute_query(0, fmt::format("INSERT INTO one.v2 (k) VALUES ({}) USING TIMESTAMP 1", key)));
+  }
+  simulation_.run_for(25s);
+  ASSERT_EQ(count_rows(0, "SELECT k FROM one.a"), kKeyCount);
+  ASSERT_OK(execute_query(0, "ALTER ALIAS one.a FOR v2 ALSO WRITE v1"));
+  const size_t row_count = count_rows(0, "SELECT k FROM one.a");
+  ASSERT_GT(row_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, kKeyCount), "row_count");
 }
 
 }  // namespace
