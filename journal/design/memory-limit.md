@@ -154,3 +154,6 @@ The fleet's restart was overloaded too, so that is its likely cause. The node wi
 
 So the heap's target leaves less room in the arena (11 MiB) than the allocator wastes under this load. That is within the limit of 111%, and was not changed.
 The rounding of aligned blocks does not remove the small spans of this workload. Their source was not determined.
+
+**One overload still exceeded the limit.** With the input budget and the rounding, nodes of 2 x 256 MiB peaked at 575 MiB in 60 s at three times their rate, on a quiet machine.
+The limit is 570, and the heap had 444 to 476 MiB. That run was not instrumented. The allocator's waste above, with a heap near its target, would explain it.
