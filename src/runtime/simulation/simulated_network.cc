@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kWindowBytes = 256_KiB;
 constexpr double kSplitProbability = 0.1;
+constexpr size_t kPacketHeaderBytes = 66;  // Ethernet, IPv4 and TCP.
 
 EndpointPointer share_endpoint(SimulatedEndpoint& endpoint) {
   return {endpoint.connection.lock(), &endpoint};
@@ -46,6 +47,14 @@ void swap_keys(std::map<IpAddress, Value>& map, const IpAddress& first, const Ip
 bool is_loopback(const IpAddress& address) { return !address.is_ipv6 && address.bytes[0] == 127; }
 
 }  // namespace
+
+Duration SimulatedHost::SendQueue::enqueue_packet(size_t payload_bytes, MonotonicTime now) {
+  if (bytes_per_second == 0) return {};
+  const std::chrono::duration<double> transmission_time((kPacketHeaderBytes + payload_bytes) /
+                                                        bytes_per_second);
+  drain_time = std::max(drain_time, now) + std::chrono::duration_cast<Duration>(transmission_time);
+  return drain_time - now;
+}
 
 void SimulatedNetwork::swap_addresses(const IpAddress& first, const IpAddress& second) {
   swap_keys(hosts_, first, second);
@@ -181,7 +190,7 @@ Duration SimulatedNetwork::draw_latency(const SimulatedHost& source,
   return latency;
 }
 
-void SimulatedNetwork::send_datagram(const SimulatedHost& host, const Datagram& datagram,
+void SimulatedNetwork::send_datagram(SimulatedHost& host, const Datagram& datagram,
                                      const SocketAddress& destination) {
   events_.trace_bytes(datagram.payload);
   const auto entry = hosts_.find(is_loopback(destination.ip) ? host.address : destination.ip);
@@ -197,16 +206,19 @@ void SimulatedNetwork::send_datagram(const SimulatedHost& host, const Datagram& 
       port->second->receiver->deliver_datagram({source, payload});
     }
   };
+  const Duration queue_delay =
+      host.send_queue.enqueue_packet(datagram.payload.size(), events_.get_time());
   for (int copy_count = random.draw_bool(options.spike_probability) ? 2 : 1; copy_count > 0;
        --copy_count) {
-    events_.schedule_after(draw_latency(host, target), deliver_datagram);
+    events_.schedule_after(queue_delay + draw_latency(host, target), deliver_datagram);
   }
 }
 
 void SimulatedNetwork::send_segment(SimulatedEndpoint& source, SegmentType type, Bytes bytes) {
+  const MonotonicTime now = events_.get_time();
+  const MonotonicTime send_time = now + source.host->send_queue.enqueue_packet(bytes.size(), now);
   source.peer->segments_in_flight.push_back(
-      {type, std::string(bytes),
-       events_.get_time() + draw_latency(*source.host, *source.peer->host)});
+      {type, std::string(bytes), send_time + draw_latency(*source.host, *source.peer->host)});
   if (!source.peer->is_delivery_scheduled) schedule_delivery(*source.peer);
 }
 

@@ -61,6 +61,14 @@ struct SimulatedHost {
     Duration delay{};
   };
 
+  struct SendQueue {
+    // Returns the time from `now` until the packet has left.
+    Duration enqueue_packet(size_t payload_bytes, MonotonicTime now);
+
+    double bytes_per_second = 0;  // 0: unlimited.
+    MonotonicTime drain_time;
+  };
+
   std::string name;
   IpAddress address;
   bool is_powered = true;
@@ -70,6 +78,7 @@ struct SimulatedHost {
   std::vector<std::weak_ptr<SimulatedEndpoint>> endpoints;
   std::map<IpAddress, Link> incoming_links;        // By source; absent if healthy.
   std::vector<EndpointPointer> blocked_endpoints;  // Their next segment cannot be delivered.
+  SendQueue send_queue;
 };
 
 // Ordered, reliable byte streams and unreliable datagrams between hosts, with latency, flow control
@@ -110,7 +119,7 @@ class SimulatedNetwork {
 
   // A latency spike of a stream stands for a retransmission. So a datagram is lost, and duplicated,
   // with NetworkOptions::spike_probability.
-  void send_datagram(const SimulatedHost& host, const Datagram& datagram,
+  void send_datagram(SimulatedHost& host, const Datagram& datagram,
                      const SocketAddress& destination);
   uint64_t draw_token() { return events_.get_random()(); }
 

@@ -205,6 +205,10 @@ void Simulation::set_link_delay(const SimulatedMachine& source, const SimulatedM
   network_->get_host(destination.get_address()).incoming_links[source.get_address()].delay = delay;
 }
 
+void Simulation::set_send_bandwidth(const SimulatedMachine& machine, double bytes_per_second) {
+  network_->get_host(machine.get_address()).send_queue.bytes_per_second = bytes_per_second;
+}
+
 void Simulation::heal_network() { network_->heal_links(); }
 
 void Simulation::reset_connections(const SimulatedMachine& first, const SimulatedMachine& second) {
