@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "rpc/rpc_service.h"
 #include "support/coroutine_test.h"
@@ -308,6 +309,26 @@ TEST_F(RpcTest, BoundsQueueTowardsPausedPeerAndKeepsOrder) {
   EXPECT_OK(call_server());
   simulation.run_for(1s);
   EXPECT_EQ(server.notices, queued_numbers);
+}
+
+TEST_F(RpcTest, KnownIssueSendQueuesOfManyPeersExceedTheMemoryOfACore) {
+  const TestNode large_server(simulation, 20);
+  for (CoreId core = 0; core < large_server.services.size(); ++core) {
+    ASSERT_OK(client.call_peer(large_server.get_endpoint(core), BulkEcho{}));
+  }
+  // The task does not suspend, so the sockets take none of these bytes.
+  const size_t queued_bytes = simulation.run_task(client.machine, [&] {
+    const Notice notice{1, std::string(64_KiB, 'x')};
+    size_t byte_count = 0;
+    for (CoreId core = 0; core < large_server.services.size(); ++core) {
+      while (client.services[0]->send_message(large_server.get_endpoint(core), notice)) {
+        byte_count += notice.padding.size();
+      }
+    }
+    return byte_count;
+  });
+  const size_t budget_bytes = client.machine.get_options().memory_bytes_per_core;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_bytes, budget_bytes), "queued_bytes");
 }
 
 TEST_F(RpcTest, SendsNoFramesToSilentPeerUntilItAnswers) {
