@@ -201,6 +201,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)
 - [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
 - [The client took a core without latency samples for the fastest](overload/unmeasured-core-seems-fastest.md)
+- [A saturated network collapses throughput, and multiplies hedges (open)](overload/saturated-network.md)
 - [A node crashed after it closed a client's connection](overload/sample-of-closed-socket.md)
 - [Slow readers delayed small writes of other clients](overload/slow-readers-block-writes.md)
 - [A few slow statements stopped all requests of a core](overload/slow-statements-block-lookups.md)

@@ -89,7 +89,8 @@ The lookups of the first two rows ran at 750,000 operations/s.
 3. **The client added load.** It [took a core without latency samples for the fastest](../bugs/overload/unmeasured-core-seems-fastest.md), so it hedged without need and moved reads to the nodes that rejected them.
    That is fixed, but the cluster has not run the fix, so its share in the collapse is not known.
 4. **A bid needs the slowest of 40 nodes.** A node that fell behind sent up to 34,000 hedges a second for 16,000 requests, and five times the frames of half the load. A hedge around a replica
-   whose ping is overdue is exempt from the budget, and a node with a saturated network probably sees all its peers so. This is open.
+   whose ping is overdue is exempt from the budget, and on a saturated network many pings are. This is open, and
+   [the simulator reproduces it](../bugs/overload/saturated-network.md).
 5. **A load on one machine waits for its merges,** which with the flushes write each byte of the SSTables about three times.
 
 The speed work stopped here, because the first two need a new design and a physical network on which to judge it.
