@@ -73,26 +73,6 @@ Task<Result<ResultSet>> reject_oversized_batch(size_t statement_count) {
                        statement_count, UINT16_MAX);
 }
 
-// Additive increase and multiplicative decrease, by whether latency exceeds a share of the timeout.
-struct ConcurrencyLimit {
-  void record_result(MonotonicTime start_time, MonotonicTime deadline, double target_share) {
-    const MonotonicTime now = get_monotonic_time();
-    if (now - start_time > (deadline - start_time) * target_share) {
-      if (start_time > decrease_time) {
-        limit = std::max(4.0, 0.7 * std::min<double>(limit, in_flight_count));
-        decrease_time = now;
-      }
-    } else if (2 * in_flight_count >= limit) {
-      limit += 1 / std::sqrt(limit);
-    }
-    --in_flight_count;
-  }
-  double limit = 1024;
-  int in_flight_count = 0;
-  MonotonicTime decrease_time;
-};
-std::map<const Session*, ConcurrencyLimit> concurrency_limits;
-
 }  // namespace
 
 Task<Result<std::unique_ptr<Session>>> Session::connect(SessionOptions options) {
@@ -237,15 +217,7 @@ Task<Result<Response>> Session::send_request(Request& request) {
 
 Task<Result<ResultSet>> Session::fetch_result(Request request) {
   for (int reroute_count = 0;; ++reroute_count) {
-    static const double target_share = std::getenv("LIMIT") ? std::atof(std::getenv("LIMIT")) : 0;
-    ConcurrencyLimit& limit = concurrency_limits[this];
-    if (target_share > 0 && limit.in_flight_count >= limit.limit) {
-      co_return make_error(ErrorCode::overloaded, "{} requests are in flight", limit.in_flight_count);
-    }
-    ++limit.in_flight_count;
-    const MonotonicTime start_time = get_monotonic_time();
     Result<Response> response = co_await send_request(request);
-    limit.record_result(start_time, request.deadline, target_share);
     if (response) {
       Result<ResultSet> result =
           ResultSet::decode(std::move(response->message), std::move(response->warnings));

@@ -15,28 +15,15 @@ constexpr size_t kResponseQueueFactor = 4;
 
 }  // namespace
 
-std::map<Connection*, Context*> probe_connections;
-// Returns the sum and the maximum of the unsent bytes of the connections of `address`.
-std::pair<size_t, size_t> probe_unsent_bytes(const IpAddress& address) {
-  size_t sum = 0, max = 0;
-  for (auto [connection, context] : probe_connections) {
-    if (context->options.address.ip != address) continue;
-    sum += connection->get_unsent_bytes();
-    max = std::max(max, connection->get_unsent_bytes());
-  }
-  return {sum, max};
-}
-
 Connection::Connection(Context& context, Peer& peer)
     : context_(context),
       peer_(peer),
       id_(++context.last_connection_id),
       liveness_timer_([this] { check_liveness(); }) {
   context_.connection_count.add_value(1);
-  probe_connections[this] = &context;
 }
 
-Connection::~Connection() { probe_connections.erase(this); context_.connection_count.add_value(-1); }
+Connection::~Connection() { context_.connection_count.add_value(-1); }
 
 Task<> Connection::run_outbound() {
   const RpcOptions& options = context_.options;

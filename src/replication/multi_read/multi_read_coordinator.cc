@@ -10,9 +10,6 @@
 #include "runtime/cross_core.h"
 
 namespace widecore::replication {
-extern std::map<std::string, double> probe_counts;
-int get_exemption_mode();
-bool try_claim_exemption(const ReplicaSelector& selector, const Replica& replica, MonotonicTime now);
 namespace {
 
 constexpr Duration kAvoidanceDuration = 50ms;
@@ -280,21 +277,8 @@ void MultiReadCoordinator::Round::handle_late_part(Part& part) {
   KeyIndexes indexes = list_dependent_keys(part);
   if (indexes.empty()) return;
   ReplicaSelector& selector = coordinator_.selector_;
-  bool is_exempt = selector.is_silent(part.replica, now) && try_claim_exemption(selector, part.replica, now);
-  if (is_exempt) {
-    const auto has_responsive_spare = [&](uint32_t index) {
-      const ReplicaOrder order = get_replica_order(*read_.replica_map, read_.keys[index].token);
-      return std::ranges::any_of(order.replicas, [&](NodeId node) {
-        return std::ranges::count(routes_[index].asked_nodes, node) == 0 &&
-               !selector.is_silent(coordinator_.get_destination(node), now);
-      });
-    };
-    const bool has_spares = std::ranges::all_of(indexes, has_responsive_spare);
-    ++probe_counts[has_spares ? "part_spare_ok" : "part_spare_silent"];
-    if (get_exemption_mode() == 1) is_exempt = has_spares;
-  }
   const RoundProgress progress{RequestKind::forwarded_read, part.start_time, read_.options.deadline,
-                               is_exempt};
+                               selector.is_silent(part.replica, now)};
   if (selector.should_hedge(progress, {.replica = &part.replica}, now)) {
     if (selector.try_spend_hedge(progress)) {
       coordinator_.metrics_.hedges.increment();

@@ -4,8 +4,6 @@
 #include "replication/read/data_replica_round.h"
 
 namespace widecore::replication {
-extern std::map<std::string, double> probe_counts;
-int get_exemption_mode();
 namespace {
 
 // Holds a typical result without growing.
@@ -336,7 +334,6 @@ void ReadBatcher::handle_slow_miss(PendingMiss& miss) {
     if (!selector_.should_abandon_data_replica(miss.local_replica, elapsed, now)) {
       return miss.slow_read_timer.arm_at(std::min(deadline, now + elapsed));
     }
-    ++probe_counts["batcher"];
     metrics_.hedges.increment();
   }
   BatchedRead& read = *std::exchange(miss.read, nullptr);

@@ -5,9 +5,6 @@
 #include "replication/write_limits.h"
 
 namespace widecore::replication {
-extern std::map<std::string, double> probe_counts;
-int get_exemption_mode();
-bool try_claim_exemption(const ReplicaSelector& selector, const Replica& replica, MonotonicTime now);
 namespace {
 
 // For RoundSettings::abandons_silent_replica. It exceeds the round trip between continents.
@@ -250,7 +247,6 @@ void ReadRound::handle_data_replica_timeout(MonotonicTime now) {
     ping_awaited_replicas();
     return timer_.arm_at(std::min(settings_.deadline, now + elapsed));
   }
-  ++probe_counts["abandoned"];
   factory_.metrics_.hedges.increment();
   finish_round(now);
 }
@@ -292,16 +288,9 @@ void ReadRound::ping_awaited_replicas() {
 RoundProgress ReadRound::get_progress(MonotonicTime now) const {
   const bool awaits_silent_replica = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
     return attempt.state == State::in_flight &&
-           factory_.selector_.is_silent(*attempt.target->replica, now) &&
-           try_claim_exemption(factory_.selector_, *attempt.target->replica, now);
+           factory_.selector_.is_silent(*attempt.target->replica, now);
   });
-  const bool has_responsive_spare = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
-    return attempt.state == State::unused &&
-           !factory_.selector_.is_silent(*attempt.target->replica, now);
-  });
-  if (awaits_silent_replica) ++probe_counts[has_responsive_spare ? "round_spare_ok" : "round_spare_silent"];
-  return {settings_.kind, start_time_, settings_.deadline,
-          awaits_silent_replica && (get_exemption_mode() != 1 || has_responsive_spare)};
+  return {settings_.kind, start_time_, settings_.deadline, awaits_silent_replica};
 }
 
 // This node may be the only one that still has a write which an unverified replica acknowledged.

@@ -73,23 +73,6 @@ NodeId find_caching_replica(const ReplicaMap& replica_map, const ReplicaPlan& pl
 
 }  // namespace
 
-std::map<std::string, double> probe_counts;
-int get_exemption_mode() {
-  static const int mode = std::getenv("EXEMPTION") ? std::atoi(std::getenv("EXEMPTION")) : 0;
-  return mode;
-}
-
-// In mode 3, a core exempts the hedges around one remote node, until that has needed none for 100 ms.
-bool try_claim_exemption(const ReplicaSelector& selector, const Replica& replica, MonotonicTime now) {
-  if (get_exemption_mode() != 3 || replica.is_local()) return true;
-  static std::map<const ReplicaSelector*, std::pair<SocketAddress, MonotonicTime>> claims;
-  auto& [address, expiry_time] = claims[&selector];
-  if (now < expiry_time && address != replica.peer->get_endpoint().address) return false;
-  address = replica.peer->get_endpoint().address;
-  expiry_time = now + 100ms;
-  return true;
-}
-
 Duration ReplicaSelector::estimate_cost(const PlannedReplica& target, MonotonicTime now) const {
   const Replica& replica = *target.replica;
   // A queue at this core's disk is no reason to read the cold caches of two other replicas.
@@ -200,12 +183,8 @@ bool ReplicaSelector::should_hedge(const RoundProgress& round, const PlannedRepl
 }
 
 bool ReplicaSelector::try_spend_hedge(const RoundProgress& round) {
-  if (!is_adaptive(round.kind) || (round.awaits_silent_replica && get_exemption_mode() != 2)) {
-    ++probe_counts[fmt::format("exempt{}", int(round.kind))];
-    return true;
-  }
+  if (!is_adaptive(round.kind) || round.awaits_silent_replica) return true;
   if (hedge_budget_ < 1) return false;
-  ++probe_counts["budgeted"];
   hedge_budget_ -= 1;
   return true;
 }
@@ -230,7 +209,6 @@ bool ReplicaSelector::should_abandon_data_replica(Replica& replica, Duration ela
 
 void ReplicaSelector::record_round(RequestKind kind) {
   if (!is_adaptive(kind)) return;
-  ++probe_counts["rounds"];
   hedge_budget_ = std::min(hedge_budget_ + options_.max_hedge_ratio, kMaxHedgeBurst);
 }
 

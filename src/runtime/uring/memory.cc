@@ -1,8 +1,5 @@
 #include "runtime/uring/memory.h"
 
-#include <execinfo.h>
-#include <unordered_map>
-#include <cstdio>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -151,49 +148,19 @@ size_t round_up_to_span(size_t size, size_t alignment) {
   return align_up(padded_size, kSpanBytes) - alignment;
 }
 
-struct HeapSample { size_t bytes; std::array<void*, 10> stack; };
-std::unordered_map<void*, HeapSample>* heap_samples = nullptr;
-bool is_sampling = false;
-int64_t unsampled_bytes = 0;
-
 void* count_allocation(void* memory, size_t size) {
   WIDECORE_ASSERT(memory != nullptr, "out of memory: size={}", size);
   add_allocated_bytes(static_cast<int64_t>(mi_usable_size(memory)));
-  if (heap_samples != nullptr && !is_sampling && (unsampled_bytes += mi_usable_size(memory)) >= 16384) {
-    is_sampling = true;
-    HeapSample sample{static_cast<size_t>(unsampled_bytes / 16384 * 16384), {}};
-    unsampled_bytes %= 16384;
-    backtrace(sample.stack.data(), sample.stack.size());
-    (*heap_samples)[memory] = sample;
-    is_sampling = false;
-  }
   return memory;
 }
 
 void free_allocation(void* memory) {
   if (memory == nullptr) return;
-  if (heap_samples != nullptr && !is_sampling) {
-    is_sampling = true;
-    heap_samples->erase(memory);
-    is_sampling = false;
-  }
   add_allocated_bytes(-static_cast<int64_t>(mi_usable_size(memory)));
   mi_free(memory);
 }
 
 }  // namespace
-
-extern "C" char __executable_start;
-void start_heap_profile() { heap_samples = new std::unordered_map<void*, HeapSample>; }
-void write_heap_profile(const char* path) {
-  FILE* file = fopen(path, "w");
-  for (const auto& [memory, sample] : *heap_samples) {
-    fprintf(file, "%zu", sample.bytes);
-    for (void* frame : sample.stack) fprintf(file, " %lx", static_cast<char*>(frame) - &__executable_start);
-    fprintf(file, "\n");
-  }
-  fclose(file);
-}
 
 ArenaBinding::ArenaBinding(ArenaId arena) { bound_heap = mi_heap_new_in_arena(arena); }
 // The heap and its blocks remain until the thread ends.
