@@ -51,6 +51,8 @@ which was a third of this budget. 30 of the 160 nodes exceeded 105% of the budge
 
 ## Prototypes
 
+Commit `a11525fd` has them, and `b7279682` removes them.
+
 - **Responsive spare:** a hedge is exempt only if a spare replica is not silent. A part needs one for each of its keys.
 - **One node:** a core exempts the hedges around one remote node, until that node has needed none for 100 ms.
 - **No exemption:** all hedges of reads need the budget. It shows the most that such a change can gain.
