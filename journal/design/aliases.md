@@ -115,8 +115,33 @@ The fault test on real processes gave all its writes two constant timestamps, wh
 ### What remains
 
 - A write that is dated at or below the load's timestamp, and that the job's input lacks, loses to the loaded row. Only the job knows what its input had, so the manual makes this its duty.
-- The replay of a failed logged batch writes only the tables of its record, which does not name the alias. A job that copies the old table before the replay loads a part of the batch.
 - A write from before the addition that has reached no quorum, as at `ONE` on a node that then died, may be missed by the measurement or by the read. The job's input can miss it too.
 
 The first version also forgot the bound with `DROP ALIAS` and in a restore, which doubled as the way out after clocks had been far ahead. The bound now stays with the table, a restore raises it
 like a floor, and `reset-purge-fence` lowers one that is more than 72 hours ahead. A table option would have carried it in `schema.cql` too, but would let a copied `CREATE TABLE` set it by accident.
+
+## Logged batches
+
+A review found that the replay of a failed logged batch wrote only the tables of its record. A job that copied the old table before the replay loaded a part of the batch, for good.
+The coordinator had the same defect: it deleted the record before it confirmed the alias, so its death in between left nothing to replay.
+
+| Option | Verdict |
+|---|---|
+| `ALSO WRITE` waits until the batch logs are drained | Incomplete. Beside a dead node the drain reads a quorum, so a record on that node appears later, and its replay can overlap the job. A paused coordinator can also store one after the drain |
+| The replay follows the alias's present definition | Incomplete. After step 5 no table can order the batch: applying it may return a deleted row, and discarding it may leave a part |
+| The same, and the removal of a table drains the alias's batches | Nearly complete. A record that appears between the drain and the removal can begin, and then be discarded |
+| The same, and a replay stores the extended record before its first part | Chosen, and the only one built. A record that lacks all present tables has then never begun, so it is discarded whole |
+
+The overriding items are not part of the extended record, although they are part of a coordinator's. A replay cannot refuse a batch that they make too large, and would block purging.
+They are written first instead, a page at a time. Alone they only repeat what the old table has.
+
+The extended record replaces the old one in its row, with the schema's change count as its timestamp. A second row could be missed by a purge round that reads the bucket meanwhile.
+
+Costs: a record has one more byte for each mutation, and 17 for one through an alias. A logged batch through an alias checks the lease twice instead of once, and its replay makes two calls to the metadata leader.
+Step 5 reads 256 buckets of each batch log, 32 at a time. Its duration with many recent batches was not measured.
+
+What remains:
+
+- If one batch writes a partition both through the alias and under the table's name, the two are merged, and the replay copies both.
+- A table that is removed and added again without `TRUNCATE` counts as present in the record. Such a table has also missed the deletions in between.
+- If a late part writes a row that is too large to be read, the replay waits until that row is deleted, or the added table is removed.

@@ -91,7 +91,7 @@ Task<Result<>> AliasWrites::append_copies(const cluster::ClusterMetadata& metada
         if (!converted.has_all_columns) co_return make_changed_alias_error(*pending.table);
         copy.partition = arena.store_buffer(std::move(converted.partition));
       }
-      output.push_back({table, targets.replica_map, copy});
+      output.push_back({table, targets.replica_map, copy, pending.table});
       if (mutations_.size() > 1) co_await yield_if_needed();
     }
     // The assignment of a collection has a tombstone just below the timestamp of its statement.

@@ -9,6 +9,7 @@
 #include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
+#include "cql/execution/alias_replay.h"
 #include "cql/execution/execution_services.h"
 #include "cql/parser/parser.h"
 #include "model/cql_text.h"
@@ -16,6 +17,7 @@
 #include "model/partition_writer.h"
 #include "replication/coordinator.h"
 #include "runtime/cross_core.h"
+#include "runtime/synchronization.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::cql {
@@ -27,6 +29,8 @@ constexpr std::string_view kTableDefinition =
     "nonce)) "
     "WITH gc_grace_seconds = 0";
 constexpr int kBucketCount = 256;
+// For a statement that waits for all buckets. It divides kBucketCount.
+constexpr int kConcurrentBucketCount = 32;
 constexpr Duration kReplayInterval = 5s;
 // A younger batch is usually still being applied by its coordinator.
 constexpr Duration kReplayDelay = 5s;
@@ -79,9 +83,6 @@ void require_replicas(replication::RequestOptions& options, std::span<const Node
   }
 }
 
-// The cell and the tombstone of a row have one timestamp, so the tombstone always wins.
-constexpr Timestamp kRowTimestamp = 0;
-
 ByteBuffer encode_row(Bytes position, std::span<Cell> cells, Tombstone tombstone) {
   ByteBuffer partition;
   append_header(partition);
@@ -92,23 +93,6 @@ ByteBuffer encode_row(Bytes position, std::span<Cell> cells, Tombstone tombstone
 }
 
 }  // namespace
-
-struct BatchLog::StoredMutation {
-  Bytes keyspace;
-  Bytes table;
-  TableId table_id;
-  Bytes key;
-  Bytes partition;
-  WIDECORE_FIELDS(keyspace, table, table_id, key, partition)
-};
-
-struct BatchLog::StoredBatch {
-  WallSeconds creation_time = 0;
-  std::vector<StoredMutation> mutations;
-  // The coordinator's datacenter if the batch runs at LOCAL_QUORUM. Earlier releases omit it.
-  std::optional<std::string> local_datacenter;
-  WIDECORE_FIELDS(creation_time, mutations, local_datacenter)
-};
 
 BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
                    const QueryOptions& options)
@@ -201,6 +185,7 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
     replica_maps.emplace(item.table->keyspace, item.replica_map);
     batch.mutations.push_back({item.table->keyspace, item.table->name, item.mutation.key.table_id,
                                item.mutation.key.bytes, item.mutation.partition});
+    if (item.alias != nullptr) batch.mutations.back().alias_uuid = item.alias->uuid;
     keyspaces_by_factor.emplace(item.replica_map->get_settings().get_total_factor(),
                                 item.table->keyspace);
   }
@@ -226,7 +211,8 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   position.push_back(kRowSuffix);
   const ByteBuffer value = serialize(batch);
   // All batch logs have one definition, and so the same column ids.
-  Cell cell{.column_id = tables[0]->columns.back().id, .liveness = {kRowTimestamp}, .value = value};
+  Cell cell{
+      .column_id = tables[0]->columns.back().id, .liveness = {RowKey().timestamp}, .value = value};
   const ByteBuffer partition = encode_row(position, {&cell, 1}, {});
   Record record;
   for (const auto& table : tables) {
@@ -252,7 +238,7 @@ Task<Result<>> BatchLog::delete_record(Record record) {
   for (const RowKey& row : record) {
     const replication::RequestOptions options = make_background_options();
     CO_RETURN_IF_ERROR(co_await write_row(
-        row, encode_row(row.position, {}, {kRowTimestamp, options.creation_time}), options));
+        row, encode_row(row.position, {}, {row.timestamp, options.creation_time}), options));
   }
   co_return Result<>();
 }
@@ -271,7 +257,7 @@ bool BatchLog::has_round_passed(const convergence::RangePurgeState& state,
 Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, const RowKey& row,
                                                Bytes record) {
   const auto metadata = cluster_.get_metadata();
-  if (unfinished_replays_.contains(row.position)) co_return false;
+  if (unfinished_replays_.contains({row.position, row.timestamp})) co_return false;
   // If a quorum still accepts the record, no settling has passed it, and each later one finds it.
   replication::RequestOptions options = make_background_options();
   options.creation_time = batch.creation_time;
@@ -354,7 +340,9 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
 // record then stays, and later passes repeat only what is missing.
 Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey& row) {
   std::vector<ReplayProgress> progress;
-  if (auto entry = unfinished_replays_.extract(row.position)) progress = std::move(entry.mapped());
+  if (auto entry = unfinished_replays_.extract({row.position, row.timestamp})) {
+    progress = std::move(entry.mapped());
+  }
   progress.resize(batch.mutations.size());
   Result<> status;
   for (size_t index = 0; index < progress.size(); ++index) {
@@ -378,12 +366,58 @@ Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey
       }
     }
   }
-  if (!status) unfinished_replays_[row.position] = std::move(progress);
+  if (!status) unfinished_replays_[{row.position, row.timestamp}] = std::move(progress);
   co_return status;
 }
 
-Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, ConsistencyLevel read_consistency) {
-  CO_ASSIGN_OR_RETURN(const StoredBatch batch, deserialize<StoredBatch>(cell.value));
+Task<Result<>> BatchLog::discard_batch(const StoredBatch& batch, const RowKey& row,
+                                       std::string_view reason) {
+  log_warning("discarding a logged batch of time {} in keyspace {}: {}", batch.creation_time,
+              row.keyspace, reason);
+  discarded_mutation_count_.increment(batch.mutations.size());
+  return delete_record(Record(1, row));
+}
+
+// A part is applied only after the record has been stored with all tables of the aliases. A later
+// removal of a table first completes that record, so a batch that has begun is never discarded.
+Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, const StoredBatch& batch,
+                                            ConsistencyLevel record_consistency) {
+  ByteBuffer value;
+  StoredBatch current_batch = batch;
+  bool is_applied = false;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
+    const auto metadata = cluster_.get_metadata();
+    const auto missing_tables = list_missing_tables(metadata->get_schema(), current_batch);
+    if (!missing_tables) {
+      co_return co_await discard_batch(current_batch, row, "an alias has removed its tables");
+    }
+    if (!missing_tables->empty()) {
+      CO_ASSIGN_OR_RETURN(value, co_await extend_batch(coordinator_, *metadata, current_batch,
+                                                       *missing_tables, write_timeout_));
+      CO_ASSIGN_OR_RETURN(current_batch, deserialize<StoredBatch>(value));
+      row.timestamp = static_cast<Timestamp>(metadata->get_schema().change_count);
+      cell.liveness = {row.timestamp};
+      cell.value = value;
+      RowKey extended_row = row;
+      extended_row.write_consistency = record_consistency;
+      replication::RequestOptions options = make_background_options();
+      options.is_replay = true;  // No size limit applies.
+      CO_RETURN_IF_ERROR(
+          co_await write_row(extended_row, encode_row(row.position, {&cell, 1}, {}), options));
+      is_applied = false;
+    } else if (!std::exchange(is_applied, true)) {
+      // The next iteration finds a table whose load may have read its input meanwhile.
+      CO_RETURN_IF_ERROR(co_await replay_mutations(current_batch, row));
+    } else {
+      replayed_batch_count_.increment();
+      co_return co_await delete_record(Record(1, row));
+    }
+  }
+}
+
+Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, const StoredBatch& batch,
+                                      ConsistencyLevel read_consistency) {
   // No part is applied before the record is as durable as the batch's own level requires. A local
   // quorum may be one disk, whose loss would leave the batch partial.
   if (read_consistency == ConsistencyLevel::local_quorum &&
@@ -398,11 +432,9 @@ Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, ConsistencyLevel re
   CO_ASSIGN_OR_RETURN(
       const bool is_obsolete,
       co_await is_batch_obsolete(batch, read_row, encode_row(row.position, {&cell, 1}, {})));
-  if (is_obsolete) {
-    log_warning("discarding a logged batch of time {} in keyspace {}: a purge round has passed it",
-                batch.creation_time, row.keyspace);
-    discarded_mutation_count_.increment(batch.mutations.size());
-    co_return co_await delete_record(Record(1, row));
+  if (is_obsolete) co_return co_await discard_batch(batch, row, "a purge round has passed it");
+  if (has_alias_mutation(batch)) {
+    co_return co_await replay_alias_batch(row, cell, batch, read_row.write_consistency);
   }
   CO_RETURN_IF_ERROR(co_await replay_mutations(batch, row));
   replayed_batch_count_.increment();
@@ -411,7 +443,8 @@ Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, ConsistencyLevel re
 
 // The read repairs the row to a quorum first, so a replay that has begun is always completed.
 Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
-                                       replication::RequestOptions options) {
+                                       replication::RequestOptions options,
+                                       std::optional<Uuid> alias_uuid) {
   ReadCommand command{.key = {row.table_id, compute_token(row.bucket_key), row.bucket_key},
                       .slice = {.ranges = ranges},
                       .now = get_wall_seconds(),
@@ -427,7 +460,17 @@ Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map
       Cell cell;
       if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
       row.position = entry.get_position();
-      const Result<> outcome = co_await replay_batch(row, cell, options.consistency);
+      row.timestamp = cell.liveness.timestamp;
+      const Result<StoredBatch> batch = deserialize<StoredBatch>(cell.value);
+      if (!batch) {
+        status = std::unexpected(batch.error());
+        continue;
+      }
+      if (alias_uuid &&
+          std::ranges::count(batch->mutations, alias_uuid, &StoredMutation::alias_uuid) == 0) {
+        continue;
+      }
+      const Result<> outcome = co_await replay_batch(row, cell, *batch, options.consistency);
       if (!outcome) status = outcome;
     }
     if (!result.has_more) co_return status;
@@ -484,6 +527,35 @@ Task<Result<>> BatchLog::complete_stored_batches() {
   for (const auto& table : list_batch_logs(metadata->get_schema())) {
     const auto replica_map = metadata->find_replica_map(table->keyspace);
     CO_RETURN_IF_ERROR(co_await replay_from_all_replicas(*table, *replica_map, ranges));
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> BatchLog::complete_alias_batches(const TableSchema& alias) {
+  const auto metadata = cluster_.get_metadata();
+  const auto alias_replica_map = metadata->find_replica_map(alias.keyspace);
+  if (alias_replica_map == nullptr) co_return Result<>();
+  ByteBuffer ranges;
+  append_time_range(ranges, 0);
+  for (const auto& table : list_batch_logs(metadata->get_schema())) {
+    const auto replica_map = metadata->find_replica_map(table->keyspace);
+    // A replay may have begun with only the first row, which is in the most replicated keyspace.
+    if (replica_map->get_settings().get_total_factor() <
+        alias_replica_map->get_settings().get_total_factor()) {
+      continue;
+    }
+    for (int bucket = 0; bucket < kBucketCount;) {
+      std::vector<Task<Result<>>> replays;
+      replays.reserve(kConcurrentBucketCount);
+      for (int count = 0; count < kConcurrentBucketCount; ++count) {
+        replays.push_back(replay_bucket(
+            {table->keyspace, table->table_id, make_bucket_key(bucket++)}, *replica_map, ranges,
+            {.consistency = ConsistencyLevel::each_quorum}, alias.uuid));
+      }
+      for (const Result<>& status : co_await when_all(std::move(replays))) {
+        CO_RETURN_IF_ERROR(status);
+      }
+    }
   }
   co_return Result<>();
 }

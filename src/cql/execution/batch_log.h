@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cql/execution/stored_batch.h"
 #include "cql/query_options.h"
 #include "model/mutation.h"
 #include "model/placement.h"
@@ -31,6 +32,7 @@ struct TableMutation {
   const TableSchema* table = nullptr;
   const ReplicaMap* replica_map = nullptr;
   Mutation mutation;
+  const TableSchema* alias = nullptr;  // Through which `table` is written.
 };
 
 // Makes a batch over several partitions atomic. The batch is first stored as one row of a hidden
@@ -47,6 +49,8 @@ class BatchLog {
     std::string bucket_key;
     std::string position;
     ConsistencyLevel write_consistency = ConsistencyLevel::quorum;
+    // Of the cell and of the tombstone, which thus wins. The extension of a record raises it.
+    Timestamp timestamp = 0;
   };
   // A stored batch has a row in each of its keyspaces, so that dropping one leaves the others
   // whole.
@@ -75,10 +79,11 @@ class BatchLog {
   // Applies and deletes the batches that are stored now, also those whose replay is not due yet.
   // Errors: those of Coordinator::read() and write().
   Task<Result<>> complete_stored_batches();
+  // The same for the batches through `alias` of which a part may have been applied. It needs only a
+  // quorum in each datacenter.
+  Task<Result<>> complete_alias_batches(const TableSchema& alias);
 
  private:
-  struct StoredMutation;
-  struct StoredBatch;
   // The replicas that have acknowledged a replayed mutation.
   enum class ReplayProgress : uint8_t { none, local_quorum, quorum };
 
@@ -96,9 +101,19 @@ class BatchLog {
                                           Bytes ranges);
   // See PurgeService::set_settle_function().
   Task<Result<WallSeconds>> settle_batches(WallSeconds time);
+  // With `alias_uuid`, it skips the batches that do not write through that alias.
   Task<Result<>> replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
-                               replication::RequestOptions options);
-  Task<Result<>> replay_batch(RowKey row, Cell cell, ConsistencyLevel read_consistency);
+                               replication::RequestOptions options,
+                               std::optional<Uuid> alias_uuid = std::nullopt);
+  // `batch` is the value of `cell`.
+  Task<Result<>> replay_batch(RowKey row, Cell cell, const StoredBatch& batch,
+                              ConsistencyLevel read_consistency);
+  // Replays `batch` to the present tables of its aliases. The replicas of `record_consistency`
+  // already have `cell`.
+  Task<Result<>> replay_alias_batch(RowKey row, Cell cell, const StoredBatch& batch,
+                                    ConsistencyLevel record_consistency);
+  Task<Result<>> discard_batch(const StoredBatch& batch, const RowKey& row,
+                               std::string_view reason);
   // Whether a range with `state` has a horizon from a round that has settled the log
   // `log_table_id` beyond `creation_time`.
   bool has_round_passed(const convergence::RangePurgeState& state, WallSeconds creation_time,
@@ -122,14 +137,16 @@ class BatchLog {
   std::pair<uint64_t, MetadataEpoch> settled_changes_;
   // By batch log table: the time before which this core has found no row left.
   std::map<TableId, int64_t> replayed_times_;
-  // By row position: the progress of each mutation of a batch whose replay has failed.
-  std::map<std::string, std::vector<ReplayProgress>> unfinished_replays_;
+  // By row position and timestamp: the progress of each mutation of a batch whose replay has
+  // failed.
+  std::map<std::pair<std::string, Timestamp>, std::vector<ReplayProgress>> unfinished_replays_;
   Counter& replayed_batch_count_ =
       register_counter("widecore_cql_replayed_batches_total",
                        "Logged batches that were completed from the batch log.");
   Counter& discarded_mutation_count_ = register_counter(
       "widecore_cql_discarded_batch_mutations_total",
-      "Mutations of logged batches that were dropped because a purge horizon had passed them.");
+      "Mutations of logged batches that were dropped because a purge horizon had passed them, or "
+      "an alias had removed their tables.");
 };
 
 }  // namespace widecore::cql

@@ -4,6 +4,7 @@
 #include "model/overriding_items.h"
 #include "replication/coordinator.h"
 #include "runtime/synchronization.h"
+#include "runtime/unix_time.h"
 #include "storage/data_item.h"
 
 namespace widecore::cql {
@@ -11,15 +12,50 @@ namespace {
 
 constexpr size_t kMaxConcurrentReads = 16;
 
+// Reads the items that override `write` in its own table, from `min_timestamp` on.
+class OverridingItemCursor {
+ public:
+  OverridingItemCursor(const TableMutation& write, Timestamp min_timestamp)
+      : write_(write),
+        timestamps_{min_timestamp, storage::find_max_timestamp(write.mutation.partition)},
+        ranges_(encode_written_ranges(write.mutation.partition)) {}
+
+  bool has_more_pages() const { return has_more_pages_; }
+  Task<Result<ByteBuffer>> read_page(replication::Coordinator& coordinator,
+                                     replication::RequestOptions options);
+
+ private:
+  const TableMutation& write_;
+  const TimestampRange timestamps_;
+  ByteBuffer ranges_;  // Those that are not read yet.
+  bool has_more_pages_ = true;
+};
+
+Task<Result<ByteBuffer>> OverridingItemCursor::read_page(replication::Coordinator& coordinator,
+                                                         replication::RequestOptions options) {
+  // An item that the read misses stays missing, whatever the level of the write. This level
+  // intersects the QUORUM and the LOCAL_QUORUM of every earlier write.
+  options.consistency = ConsistencyLevel::each_quorum;
+  // A read through the cache may omit old tombstones.
+  const ReadCommand command{.key = write_.mutation.key,
+                            .slice = {.ranges = ranges_},
+                            .now = options.creation_time,
+                            .bypass_cache = true};
+  CO_ASSIGN_OR_RETURN(const ReadResult result,
+                      co_await coordinator.read(*write_.replica_map, command, options));
+  ByteBuffer unread_ranges;
+  has_more_pages_ = result.has_more &&
+                    intersect_ranges(ranges_, {.start = result.resume_position}, unread_ranges);
+  ranges_ = std::move(unread_ranges);
+  co_return select_overriding_items(write_.mutation.partition, timestamps_, result.partition,
+                                    options.creation_time);
+}
+
 class OverridingItemReader {
  public:
   OverridingItemReader(ExecutionServices& services, replication::RequestOptions options,
                        size_t max_bytes, ValueArena& arena)
-      : services_(services), options_(options), remaining_bytes_(max_bytes), arena_(arena) {
-    // An item that the read misses stays missing, whatever the level of the write. This level
-    // intersects the QUORUM and the LOCAL_QUORUM of every earlier write.
-    options_.consistency = ConsistencyLevel::each_quorum;
-  }
+      : services_(services), options_(options), remaining_bytes_(max_bytes), arena_(arena) {}
 
   Task<Result<>> read_items(const LateWrite& write);
   std::vector<TableMutation> take_mutations() { return std::move(mutations_); }
@@ -66,29 +102,12 @@ Task<Result<>> OverridingItemReader::wait_for_earlier_writes(const LateWrite& wr
 Task<Result<>> OverridingItemReader::read_items(const LateWrite& write) {
   CO_ASSIGN_OR_RETURN(const TableMutation* source, find_complete_table(write));
   CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(write));
-  const Bytes partition = source->mutation.partition;
-  const ByteBuffer ranges = encode_written_ranges(partition);
-  const TimestampRange timestamps{write.min_timestamp, storage::find_max_timestamp(partition)};
-  // A read through the cache may omit old tombstones.
-  ReadCommand command{.key = source->mutation.key,
-                      .slice = {.ranges = ranges},
-                      .now = options_.creation_time,
-                      .bypass_cache = true};
-  ByteBuffer unread_ranges;
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const ReadResult result, co_await services_.coordinator.read(
-                                                     *source->replica_map, command, options_));
-    CO_ASSIGN_OR_RETURN(
-        const ByteBuffer items,
-        select_overriding_items(partition, timestamps, result.partition, options_.creation_time));
+  for (OverridingItemCursor cursor(*source, write.min_timestamp); cursor.has_more_pages();) {
+    CO_ASSIGN_OR_RETURN(const ByteBuffer items,
+                        co_await cursor.read_page(services_.coordinator, options_));
     CO_RETURN_IF_ERROR(add_mutations(write, *source->table, items));
-    unread_ranges.clear();
-    if (!result.has_more ||
-        !intersect_ranges(ranges, {.start = result.resume_position}, unread_ranges)) {
-      co_return Result<>();
-    }
-    command.slice.ranges = unread_ranges;
   }
+  co_return Result<>();
 }
 
 Result<> OverridingItemReader::add_mutations(const LateWrite& write, const TableSchema& source,
@@ -132,6 +151,27 @@ Task<Result<std::vector<TableMutation>>> read_overriding_items(ExecutionServices
     }
   }
   co_return reader.take_mutations();
+}
+
+Task<Result<>> copy_overriding_items(replication::Coordinator& coordinator, TableMutation write,
+                                     const TableSchema& target, Duration timeout) {
+  const Timestamp min_timestamp = storage::find_min_timestamp(write.mutation.partition);
+  if (min_timestamp > target.max_missed_timestamp) co_return Result<>();
+  CO_RETURN_IF_ERROR(
+      co_await coordinator.wait_for_table_release(target.table_id, get_monotonic_time() + timeout));
+  PartitionKey key = write.mutation.key;
+  key.table_id = target.table_id;
+  for (OverridingItemCursor cursor(write, min_timestamp); cursor.has_more_pages();) {
+    replication::RequestOptions options{.deadline = get_monotonic_time() + timeout,
+                                        .creation_time = get_wall_seconds()};
+    CO_ASSIGN_OR_RETURN(const ByteBuffer items, co_await cursor.read_page(coordinator, options));
+    const ByteBuffer partition = convert_column_ids(*write.table, target, items).partition;
+    if (parse_partition(partition).is_empty()) continue;
+    options.deadline = get_monotonic_time() + timeout;
+    options.is_replay = true;
+    CO_RETURN_IF_ERROR(co_await coordinator.write(*write.replica_map, {key, partition}, options));
+  }
+  co_return Result<>();
 }
 
 }  // namespace widecore::cql

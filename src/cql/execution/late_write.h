@@ -24,4 +24,11 @@ Task<Result<std::vector<TableMutation>>> read_overriding_items(ExecutionServices
                                                                replication::RequestOptions options,
                                                                size_t max_bytes, ValueArena& arena);
 
+// For a write that can be neither refused nor limited in size, as in the replay of a batch. If
+// `write` is late for `target`, stores the items that override it in its own table in `target`, at
+// QUORUM. Call before `target` gets the write. `timeout` applies to each page.
+// Errors: those of Coordinator::read() and write(), and of select_overriding_items().
+Task<Result<>> copy_overriding_items(replication::Coordinator& coordinator, TableMutation write,
+                                     const TableSchema& target, Duration timeout);
+
 }  // namespace widecore::cql

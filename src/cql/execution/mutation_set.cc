@@ -132,6 +132,11 @@ Task<Result<>> MutationSet::complete_late_writes() {
   co_return co_await validate_mutations();
 }
 
+Task<Result<>> MutationSet::confirm_aliases() {
+  outcome_ = WriteOutcome::unknown;
+  return aliases_->writes.confirm_definitions(services_.coordinator, options_);
+}
+
 Task<Result<>> MutationSet::validate_mutations() const {
   for (const TableMutation& pending : mutations_) {
     CO_RETURN_IF_ERROR(co_await services_.coordinator.validate_write(
@@ -152,6 +157,7 @@ Task<> MutationSet::merge_mutations() {
       absl::InlinedVector<Bytes, kMergeFanIn> versions;
       while (index < previous_count && versions.size() < kMergeFanIn &&
              mutations_[index].mutation.key == merged.mutation.key) {
+        if (merged.alias == nullptr) merged.alias = mutations_[index].alias;
         versions.push_back(mutations_[index++].mutation.partition);
       }
       if (versions.size() > 1) {
@@ -226,9 +232,8 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
                                                   : write_all_mutations(options_));
     }
     // Whoever loads a newly written table may have read its input before this write was stored.
-    if (status && aliases_ != nullptr) {
-      outcome_ = WriteOutcome::unknown;
-      status = co_await aliases_->writes.confirm_definitions(services_.coordinator, options_);
+    if (status && aliases_ != nullptr && operation_ != OperationKind::logged_batch) {
+      status = co_await confirm_aliases();
     }
     if (status) [[likely]]
       co_return status;
@@ -349,10 +354,14 @@ Task<Result<>> MutationSet::write_logged_batch() {
   replication::RequestOptions options = options_;
   CO_ASSIGN_OR_RETURN(BatchLog::Record record,
                       co_await services_.batch_log.store_batch(mutations_, options));
+  // No part is applied unless a statement that removes a table of an alias will find the record.
+  if (aliases_ != nullptr) CO_RETURN_IF_ERROR(co_await confirm_aliases());
   operation_ = OperationKind::logged_batch;
   // A quorum has checked the schema of all tables, so the batch precedes any change.
   options.schema_epoch = MetadataEpoch();
   Result<> status = co_await write_all_mutations(options);
+  // The record stays while a newly written table may lack the batch.
+  if (aliases_ != nullptr && status) CO_RETURN_IF_ERROR(co_await confirm_aliases());
   if (status) {
     spawn(services_.batch_log.delete_record(std::move(record)));
   } else {

@@ -54,6 +54,8 @@ class MutationSet {
   // Merges the items that override the late writes of aliases into their copies.
   // Errors: those of read_overriding_items() and Coordinator::validate_write().
   Task<Result<>> complete_late_writes();
+  // Call after a successful write. Errors: those of AliasWrites::confirm_definitions().
+  Task<Result<>> confirm_aliases();
   Task<> merge_mutations();
   Task<Result<>> validate_mutations() const;
   // Errors: invalid_argument: a value's timestamp is at or below the floor of its table.

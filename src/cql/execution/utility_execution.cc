@@ -6,6 +6,7 @@
 #include "cql/access/authorization.h"
 #include "cql/access/role_execution.h"
 #include "cql/ddl/ddl.h"
+#include "cql/execution/alias_removal.h"
 #include "cql/outdated_schema.h"
 #include "cql/system/describe.h"
 #include "cql/system/schema_rows.h"
@@ -74,6 +75,8 @@ Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement&
   if (target.name == kBatchLogTableName) {
     co_return make_invalid_error("the name {} is reserved", kBatchLogTableName);
   }
+  CO_ASSIGN_OR_RETURN(precondition, co_await prepare_alias_removal(services, statement.change,
+                                                                   target, precondition));
   response.error_context.keyspace = std::move(target.keyspace);
   response.error_context.table = std::move(target.name);
   if (std::holds_alternative<TruncateTable>(statement.change)) {
