@@ -103,6 +103,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Fuzzing the readers, and testing the installation](measurements/fuzzing-and-installation.md)
 - [Independent check of the guarantees](measurements/independent-check.md)
 - [Independent check of the safety mechanisms of 0.4.0](measurements/independent-check-of-0.4.0.md)
+- [Independent check of the promises of 0.4.0](measurements/final-check-of-0.4.0.md)
 - [The start of a core with much data](measurements/large-core.md)
 - [Tasks that hold a core for over 1 ms](measurements/long-tasks.md)
 - [widecore, ScyllaDB and Cassandra side by side](measurements/peers.md)

@@ -295,6 +295,9 @@ The split of `planted_bugs.toml` lost nothing: 68 of its 71 names remain among 1
 | `alias_refresh.py` dates its writes by the clock, and adds late writes (`4f3df4c1`) | Stricter. Its two constant timestamps are now refused after a refresh, as the manual says. The checks are unchanged |
 | `MissedIncrementTest` no longer asserts a part of a batch, and both counter workloads have more batches (`808e6d1c`) | Stricter. The old test asserted the bug. All checks of counts remain, and reads must now be atomic |
 | `test_memory_limit.py` starts its readers while the node is paused | As strict. All requests still arrive before the first response. A reader that started late was disconnected, as documented |
+| Tests of counter folds wait for the purge horizon (`074c1b40`), and seeds request folds | Accepted as the cost of that fix. The same assertions still require a fold. The seeds only add increments of 0 |
+| `send_signal` returns from `SIGSTOP` only once the node has stopped (`064c5eae`) | Stricter. A paused node could still answer |
+| `test_blocked_snapshot_file_delays_no_flush` allows 30 s instead of 3 s (`309f1835`) | Stricter. It was an expected failure, and now asserts that the listing is still blocked after the flush |
 | The audit's `move_with_empty_disk` runs `confirm-disks` | The schedule was wrong since `cec4a8bb`, and timed out after 300 s. It now requires the documented wait, and its checks of data are unchanged. The tenth model wrote this, and another model checked it |
 
 ## Checks that were loosened earlier
