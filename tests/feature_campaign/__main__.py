@@ -9,7 +9,7 @@ import random
 import shutil
 import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -46,6 +46,8 @@ def draw_faults(arguments: argparse.Namespace) -> Iterator[str]:
 def print_report(campaign: Campaign, violations: list[str]) -> None:
     for (table, kind, outcome), count in sorted(campaign.request_counts.items()):
         print(f"{count:8} {table} {kind} {outcome}")
+    outcomes = Counter(batch.outcome.value for batch in campaign.batches.batches.values())
+    print(f"outcomes of the logged batches on several partitions: {dict(outcomes)}")
     violations_by_kind = defaultdict(list)
     for violation in violations:
         violations_by_kind[tuple(violation.split(": ")[:2])].append(violation)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from faults.history import Outcome
 from feature_campaign import counter_batches, registers
 from feature_campaign.injector import Injector, wait_until_ready
+from feature_campaign.logged_batches import LoggedBatchWorkload
 from feature_campaign.procedures import (
     Refresher,
     repeat_backup_command,
@@ -22,6 +23,7 @@ from feature_campaign.recording import Client, Request, Workload
 from harness.cluster import LocalCluster, Node
 
 CLIENTS_PER_NODE_AND_WORKLOAD = 2
+BATCH_REPLAY_TIMEOUT_S = 45
 # Far less than LOAD_BACKDATING_S, below which a write would lose to the loaded rows.
 MAX_BACKDATING_S = 20
 
@@ -45,7 +47,8 @@ class Campaign:
             counter_batches.CounterWorkload("saved.counters"),
             counter_batches.WideCounterWorkload("saved.wide"),
         ]
-        self.workloads: list[Workload] = [self.alias, *self._saved_workloads]
+        self.batches = LoggedBatchWorkload(self.alias.table)
+        self.workloads: list[Workload] = [self.alias, self.batches, *self._saved_workloads]
         (cluster.directory / "backups").mkdir()
         replication = "{'class': 'NetworkTopologyStrategy', 'replication_factor': 3}"
         for name in ("saved", "refresh"):
@@ -84,6 +87,7 @@ class Campaign:
     def list_violations(self) -> list[str]:
         """Checks the recorded reads and the final rows. It then restores and checks each backup."""
         violations = []
+        self._wait_for_batch_replays()
         for workload in self.workloads:
             violations += list_violations("recorded", workload, workload.reads)
             violations += list_violations("final", workload, self._read_all_rows(workload))
@@ -98,6 +102,14 @@ class Campaign:
                     read.start, read.end = backup.start, backup.end
                 violations += list_violations("restored", workload, reads)
         return violations
+
+    def _wait_for_batch_replays(self) -> None:
+        """Returns when no batch is partial, or after BATCH_REPLAY_TIMEOUT_S."""
+        deadline = time.monotonic() + BATCH_REPLAY_TIMEOUT_S
+        while time.monotonic() < deadline:
+            if not list_violations("final", self.batches, self._read_all_rows(self.batches)):
+                return
+            time.sleep(1)
 
     def _read_all_rows(self, workload: Workload) -> list[Request]:
         return [repeat_request(self._cluster, read) for read in workload.list_full_reads()]
