@@ -15,6 +15,12 @@ def draw_unused_address(context: Context) -> str:
     return random.choice(sorted(addresses - {node.address for node in context.members}))
 
 
+def get_host_id(node: Node) -> str:
+    members = node.run_admin_command("status")["nodes"]
+    [host_id] = (member["host_id"] for member in members if member["address"] == node.address)
+    return str(host_id)
+
+
 def set_address(context: Context, node: Node, address: str) -> Node:
     """Returns the replacement of `node`, which must be stopped."""
     print(f"  node {node.number} moves from {node.address} to {address}")
@@ -92,8 +98,7 @@ def move_with_empty_disk(context: Context) -> None:
     Only the lost disk could have recorded the move of that replica, which needs confirm-disks.
     """
     stale, holder, _ = context.draw_members()
-    members = holder.run_admin_command("status")["nodes"]
-    [host_id] = (member["host_id"] for member in members if member["address"] == holder.address)
+    host_id = get_host_id(holder)
     stale.kill_process()
     sleep_between(3, 6)
     holder.kill_process()

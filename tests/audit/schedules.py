@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from audit.addresses import ADDRESS_FAULTS
+from audit.addresses import ADDRESS_FAULTS, get_host_id
 from audit.aliases import refresh_alias
 from audit.backlogs import BACKLOG_FAULTS
 from audit.cluster_backups import restore_cluster_backup
@@ -23,7 +23,7 @@ from faults.injection import (
     pause_node,
     replace_data_directory,
 )
-from harness.cluster import Node, wait_until
+from harness.cluster import BINARY, Node, wait_until
 
 
 def crash_repeatedly(context: Context) -> None:
@@ -82,7 +82,7 @@ def restart_cluster(context: Context) -> None:
 
 
 def damage_one_of_two_copies(
-    context: Context, nodes: list[Node], damage: Callable[[], None]
+    context: Context, nodes: list[Node], damage: Callable[[], None], *start_arguments: str
 ) -> None:
     """The intact holder is down when the damaged one returns, so only stale replicas are up."""
     damaged, intact, absent = nodes
@@ -93,7 +93,7 @@ def damage_one_of_two_copies(
     context.start_nodes(absent, intact)
     with ThreadPoolExecutor() as executor:
         with context.isolate_node(intact):
-            start = executor.submit(context.start_node, damaged)
+            start = executor.submit(context.start_node, damaged, *start_arguments)
             sleep_between(4, 6)
         start.result()
     sleep_between(0, 3)
@@ -104,7 +104,13 @@ def damage_one_of_two_copies(
 
 def empty_disk(context: Context) -> None:
     nodes = context.draw_members()
-    damage_one_of_two_copies(context, nodes, lambda: replace_data_directory(nodes[0], None))
+    arguments = []
+    # Until all members are upgraded, none is recognized by its machine and data directory.
+    if any(context.old_binaries.get(node, BINARY) != BINARY for node in nodes):
+        arguments.append(f"--set=host_id={get_host_id(nodes[0])}")
+    damage_one_of_two_copies(
+        context, nodes, lambda: replace_data_directory(nodes[0], None), *arguments
+    )
 
 
 def corrupt_files(context: Context) -> None:
