@@ -34,10 +34,10 @@ Each ran once. After `6abe4092`, the order of late writes and the file I/O of sn
 |---|---|---|---|
 | Production events, 40 processes | 275,103 requests; no wrong answer or unexpected failure | 276,181 requests; the same | Not run |
 | The audit, 11 schedules with counters and a restore | 2.4 million operations; no violation, but one schedule did not end | 2.5 million; no violation | 0.4 million in three schedules; no violation |
-| The audit, two rolling upgrades from 0.3.0 | 0.4 million; no violation | 0.4 million; no violation | UPGRADE |
+| The audit, two rolling upgrades from 0.3.0 | 0.4 million; no violation | 0.4 million; no violation | 0.5 million; no violation, but one schedule did not end |
 | The feature campaign | **Violations** by aliases and counter batches | 1.3 million requests, 311 alias changes, 17 restores; no violation | 0.5 million requests, 110 alias changes, 7 restores; no violation |
 | The history recorder, with schema changes | Only with joins; see below | 0.6 million successful requests, 25 faults; no violation | Not run |
-| The reproductions | 149 of 152 hold | 149 hold | CASES |
+| The reproductions | 149 of 152 hold | 149 hold | 149 hold |
 
 The other three reproductions are expected not to hold. A stock driver's delayed write restarts its TTL, and expired values stay in the log; both are known issues.
 The third needs a mixed cluster with 0.1.0.
