@@ -16,6 +16,7 @@ The audit had last run on an earlier release. A model that wrote none of the ser
 | An old, empty, corrupt or full disk and a topology change cause no stale read | Guarantees | The audit; old and empty disks and joins also in the feature campaign |
 | A read after a switch uses the new table, and one page never mixes two | Refresh | The feature campaign, the audit |
 | A refresh loses no write. A late write returns no deleted row and replaces no newer value, or is refused without an effect | Refresh | The feature campaign |
+| A logged batch through an alias ends complete or absent | Refresh | The feature campaign, since `d3a1bd86` |
 | An increment counts once, or at most once after a timeout. A batch on one partition is whole, with its static columns and deletions | Counters | The feature campaign, the audit |
 | A backup has each earlier `QUORUM` write, and whole partitions, also during faults | Cluster backups | The feature campaign, the audit |
 | A partial result has complete partitions, and names each that it omits | CQL | The feature campaign |
@@ -39,14 +40,24 @@ Each ran once. After `6abe4092`, the order of late writes and the file I/O of sn
 | The history recorder, with schema changes | Only with joins; see below | 0.6 million successful requests, 25 faults; no violation | Not run |
 | The reproductions | 149 of 152 hold | 149 hold | 149 hold |
 
-The other three reproductions are expected not to hold. A stock driver's delayed write restarts its TTL, and expired values stay in the log; both are known issues.
+The last change, `d3a1bd86`, completes failed logged batches in the tables that an alias adds. It was checked with its `dev` build:
+
+| Check | Result |
+|---|---|
+| The feature campaign, which now also interrupts logged batches on three partitions | 0.6 million requests, 105 alias changes, 12 restores, and 6,678 batches with an unknown outcome; no violation. One run on `76b30888` left 17 partial batches |
+| The audit's schedules `processes`, `aliases` and `upgrade` | 0.4 million operations; no violation |
+| 12 partly applied batches whose records 0.3.0 had written | All were completed after the upgrade, also beside a node that still ran 0.3.0 |
+
+The other schedules, the production events and the reproductions were not repeated on it.
+
+Three of the reproductions are expected not to hold. A stock driver's delayed write restarts its TTL, and expired values stay in the log; both are known issues.
 The third needs a mixed cluster with 0.1.0.
 
 ## Findings
 
 1. **The bug of late writes also lost data.** It was known that a backdated write could return a deleted row. A backdated *deletion* also removed a newer, acknowledged value,
    because the load had lowered that value's timestamp. `4f3df4c1` fixes both.
-2. The audit's schedule `addresses` waited for ever, because a moved voter beside an emptied one now needs `confirm-disks`. The schedule was [corrected](review-of-changed-tests.md#tenth-review).
+2. Two schedules of the audit timed out in waits that are documented. A moved voter beside an emptied one needs `confirm-disks`, and during an upgrade an emptied node needs its `host_id`. Both were [corrected](review-of-changed-tests.md#tenth-review).
 3. Under a saturating load on busy CPUs, a join took between 6 and 103 s, with about 35 MB of SSTables in the cluster. The previous check suspected frequent `DROP` and `TRUNCATE` statements of a slow rebuild,
    but a join without any took 36 s. The cause is still unknown.
 4. With `max_replay_rate = 64K`, a handover took up to 223 s. It presumably waits for the throttled backlog.
@@ -64,7 +75,6 @@ The third needs a mixed cluster with 0.1.0.
 
 - Separate machines, and clock steps or a real power loss under these workloads. Only some reproductions have the last two.
 - Backups to S3, and restores into another cluster.
-- Aliases with collections, TTLs, writes at `ONE`, logged batches on several partitions, or several datacenters. So the feature campaign could not show the duplicated list element that `a564e4ed` fixes,
-  or the partly loaded batch that the [known issues](../../docs/known-issues.md#wrong-answers) list.
+- Aliases with collections, TTLs, writes at `ONE`, or several datacenters. So the feature campaign could not show the duplicated list element that `a564e4ed` fixes.
 - Increments at `ONE`, and deletions that overlap an increment.
 - The C++ client and datagrams, except in some reproductions.

@@ -298,6 +298,9 @@ The split of `planted_bugs.toml` lost nothing: 68 of its 71 names remain among 1
 | Tests of counter folds wait for the purge horizon (`074c1b40`), and seeds request folds | Accepted as the cost of that fix. The same assertions still require a fold. The seeds only add increments of 0 |
 | `send_signal` returns from `SIGSTOP` only once the node has stopped (`064c5eae`) | Stricter. A paused node could still answer |
 | `test_blocked_snapshot_file_delays_no_flush` allows 30 s instead of 3 s (`309f1835`) | Stricter. It was an expected failure, and now asserts that the listing is still blocked after the flush |
+| `FailedAliasBatchTest` replaces `LateWriteTest.KnownIssueLoad*` (`d3a1bd86`) | Stricter. `ReplayCompletesTheAddedTable` has the same schedule, and requires the whole batch |
+| `alias_write_is_not_confirmed` removes all confirmations (`d3a1bd86`) | **Less strict.** The narrow bug is restored as `unlogged_alias_write_is_not_confirmed`, and `AliasLevelTest` catches it. No test checks the confirmation before the first part of a logged batch alone |
+| The audit's `empty_disk` sets `host_id` in a mixed cluster | The schedule was wrong: the changelog requires that, and one of three runs timed out. Its checks are unchanged, and it passes with an emptied upgraded node. The tenth model wrote this, and no other has checked it |
 | The audit's `move_with_empty_disk` runs `confirm-disks` | The schedule was wrong since `cec4a8bb`, and timed out after 300 s. It now requires the documented wait, and its checks of data are unchanged. The tenth model wrote this, and another model checked it |
 
 ## Checks that were loosened earlier
