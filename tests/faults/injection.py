@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 from harness.cluster import Node, wait_until
@@ -73,9 +73,9 @@ def list_links_between(first: Sequence[Node], second: Sequence[Node]) -> list[tu
 
 
 def copy_data_directory(node: Node) -> Path:
-    """Takes the equivalent of a disk snapshot of a running node."""
+    """Takes the equivalent of a disk snapshot of a running or stopped node."""
     copy = node.directory / "data.copy"
-    with pause_node(node):
+    with pause_node(node) if node.is_running() else nullcontext():
         run_tool("cp", "--archive", "--sparse=always", node.data_directory, copy)
     return copy
 
