@@ -313,3 +313,21 @@ Each comparison ran both variants side by side, three times.
 |---|---|---|---|
 | `MIMALLOC_LARGE_OS_PAGES=1`, 20 seeds | 26.2, 24.8, 25.3 | 24.1, 22.9, 22.9 | 8% less. Set it for long sweeps |
 | The `release` preset instead of `dev`, 30 seeds | 24.3, 23.9, 24.6 | 22.1, 21.7, 22.1 | Rejected. It saves 10%, takes 36 CPU minutes to build, and lacks the standard library's assertions |
+
+## Sweeps from 0.2.0 to 0.4.0
+
+The first two rows are of 0.4.0, and the others of 0.3.0 unless marked.
+
+| Run | Commit | Result |
+|---|---|---|
+| Seeds 75,001 to 109,500, and 200,001 to 203,000 | `43f900d8` to `ae066c91` | No wrong answer or lost write. One had a wrong error code for a counter, since fixed. Five failed through two mistakes in the simulation, also fixed |
+| Seeds 14,501 to 74,500 | `61ec55f9` to `de6d3ccf` | One [wrong read](../bugs/clocks/backdated-tombstones.md), since fixed, and six outages. Two more failed only because the purge check used a stepped clock |
+| Seeds 1 to 55,000 | `f1f9ac0` | No wrong answer or lost write. Three fail with an outage after a full disk |
+| Seeds 55,001 to 60,000; the first 2,000 again | `d221a5c`; `818dba8` | All pass |
+| Seeds 100,001 to 104,000 | `194198a` | One fails, because a damaged disk without its backlog [waits for the operator](../../docs/internals/recovery.md#copying-a-range) |
+| 2,500 seeds with `--only disk_rollback,disk_corruption,disk_exhaustion,flush,kill` | `7469e90` | One fails with that wait. One forked the metadata, which `60eadc7` fixes |
+| The 71 [planted bugs](../../docs/internals/testing.md#planted-bugs) | `9e2e314`, `66d5c69`, `52476b7` | All are caught; `last_copies_are_discarded` only since it also removes a later delivery check |
+| Seeds 1 to 100,000, in about 17 core-hours | `bd97e8c` (0.2.0) | All pass; not repeated since |
+
+The last 16,000 seeds of 0.4.0 had one failure, seed 116495 of `4f3df4c1`. A node had moved and returned, and then started from an image from before both moves while its peers were down.
+It later learned its own newer address claim, took that for another process, and exited. That is safe, and a second start succeeds, so it was left as a known issue.
