@@ -284,8 +284,9 @@ def run_cluster(
         finally:
             cluster.close_sessions()
             for node in cluster.nodes:
-                if node.is_running():
-                    node.kill_process()
+                with suppress(ProcessLookupError):  # The node may be exiting.
+                    if node.is_running():
+                        node.kill_process()
                 with suppress(FileNotFoundError):
                     print(f"Log of node {node.number}:\n{node.read_log()[-4000:]}")
                 shutil.rmtree(node.data_directory, ignore_errors=True)

@@ -117,6 +117,10 @@ def test_driver_sees_a_table_and_routes_to_the_owning_core(
         name = "widecore_coordinator_requests_total"
         return [sum_metric(shared_cluster, name, route=route) for route in routes]
 
+    wait_until(
+        lambda: all(pool.get_state()["open_count"] == 2 for pool in session.get_pools()),
+        "the driver has a connection to every core",
+    )
     routes = ("owning_core", "other_core", "non_replica_node")
     initial_counts = count_requests()
     for user in range(100):

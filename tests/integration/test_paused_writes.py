@@ -32,7 +32,10 @@ MAX_ARRIVAL_ERROR_S = 0.11
 
 def is_stopped(node: Node) -> bool:
     paths = Path(f"/proc/{node.get_pid()}/task").glob("*/status")
-    return all("T (stopped)" in path.read_text() for path in paths)
+    try:
+        return all("T (stopped)" in path.read_text() for path in paths)
+    except (FileNotFoundError, ProcessLookupError):  # An io_uring worker thread has exited.
+        return False
 
 
 def count_unread_bytes(node: Node) -> int:

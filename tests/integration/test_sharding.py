@@ -3,6 +3,7 @@
 import re
 import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from cassandra import ConsistencyLevel
@@ -69,11 +70,11 @@ def test_files_of_each_core_hold_exactly_its_tokens(cluster: LocalCluster) -> No
 def test_cores_make_no_futex_wait_under_load(cluster: LocalCluster, tmp_path: Path) -> None:
     node = cluster.nodes[0]
     session = create_records_table(cluster.open_session(), replication_factor=3)
-    core_thread_ids = [
-        task.name
-        for task in Path(f"/proc/{node.get_pid()}/task").iterdir()
-        if re.fullmatch(r"core-?\d+\n", (task / "comm").read_text())
-    ]
+    core_thread_ids = []
+    for task in Path(f"/proc/{node.get_pid()}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):  # io_uring worker threads exit.
+            if re.fullmatch(r"core-?\d+\n", (task / "comm").read_text()):
+                core_thread_ids.append(task.name)
     assert len(core_thread_ids) == 2
     trace_path = tmp_path / "trace"
     command = ["strace", "-o", str(trace_path), "-e", "trace=futex,io_uring_enter"]
