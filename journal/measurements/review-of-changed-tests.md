@@ -300,8 +300,17 @@ The split of `planted_bugs.toml` lost nothing: 68 of its 71 names remain among 1
 | `test_blocked_snapshot_file_delays_no_flush` allows 30 s instead of 3 s (`309f1835`) | Stricter. It was an expected failure, and now asserts that the listing is still blocked after the flush |
 | `FailedAliasBatchTest` replaces `LateWriteTest.KnownIssueLoad*` (`d3a1bd86`) | Stricter. `ReplayCompletesTheAddedTable` has the same schedule, and requires the whole batch |
 | `alias_write_is_not_confirmed` removes all confirmations (`d3a1bd86`) | **Less strict.** The narrow bug is restored as `unlogged_alias_write_is_not_confirmed`, and `AliasLevelTest` catches it. No test checks the confirmation before the first part of a logged batch alone |
-| The audit's `empty_disk` sets `host_id` in a mixed cluster | The schedule was wrong: the changelog requires that, and one of three runs timed out. Its checks are unchanged, and it passes with an emptied upgraded node. The tenth model wrote this, and no other has checked it |
+| The audit's `empty_disk` sets `host_id` in a mixed cluster | The schedule was wrong: the changelog requires that, and one of three runs timed out. Its checks are unchanged, and it passes with an emptied upgraded node. The tenth model wrote this, and the eleventh checked it |
 | The audit's `move_with_empty_disk` runs `confirm-disks` | The schedule was wrong since `cec4a8bb`, and timed out after 300 s. It now requires the documented wait, and its checks of data are unchanged. The tenth model wrote this, and another model checked it |
+
+## Eleventh review
+
+An eleventh independent model read these two changes. It did not run the audit or the counter test.
+
+| Change | Verdict |
+|---|---|
+| `copy_data_directory` pauses only a running node (`d9956247`) | As strict. The pause had no effect on the killed node of the counter test. All other callers copy a running node, which is still paused |
+| The audit's `empty_disk` sets `host_id` in a mixed cluster (`d781198b`) | As strict, and the changelog requires it. `disks` and `upgrade-topology` still empty a node without it. Release 0.1.0 lacks that setting, so the review omitted it again for a node that runs 0.1.0 |
 
 ## Checks that were loosened earlier
 

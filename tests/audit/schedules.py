@@ -3,6 +3,7 @@
 import random
 import shutil
 import signal
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -106,7 +107,10 @@ def empty_disk(context: Context) -> None:
     nodes = context.draw_members()
     arguments = []
     # Until all members are upgraded, none is recognized by its machine and data directory.
-    if any(context.old_binaries.get(node, BINARY) != BINARY for node in nodes):
+    is_mixed_cluster = any(context.old_binaries.get(node, BINARY) != BINARY for node in nodes)
+    # Release 0.1.0 has no setting host_id.
+    runs_first_release = nodes[0] in context.old_binaries and context.upgrade_time_us == sys.maxsize
+    if is_mixed_cluster and not runs_first_release:
         arguments.append(f"--set=host_id={get_host_id(nodes[0])}")
     damage_one_of_two_copies(
         context, nodes, lambda: replace_data_directory(nodes[0], None), *arguments
