@@ -118,6 +118,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Three questions on separate machines](measurements/separate-machines.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
 - [Whole-cluster simulation](measurements/simulation.md)
+- [The full outage on 0.4.0](measurements/full-outage-of-0.4.0.md)
 - [Soak](measurements/soak.md)
 - [The load of the survivors after a failure](measurements/failover-load.md)
 
