@@ -112,6 +112,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Rates of 0.2.0 and 0.3.0](measurements/rates-of-0.2.0.md)
 - [Rates of 0.4.0, and why a rate decays](measurements/rates-of-0.4.0.md)
 - [Second series of 0.4.0: failure scenarios, higher rates and Valkey](measurements/second-series-of-0.4.0.md)
+- [Third series of 0.4.0: the final rates, an outage and earlier versions](measurements/third-series-of-0.4.0.md)
 - [Review of the tests that changed after `eded327`](measurements/review-of-changed-tests.md)
 - [Production events on 40 nodes](measurements/production-events.md)
 - [Two runs of all scenarios](measurements/scenario-runs.md)

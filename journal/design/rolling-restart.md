@@ -50,6 +50,14 @@ The device serves 1,200 requests/s plus the given multiple of the healthy lookup
 - **The smaller handover by itself**, in a model that counts distinct keys: per lookup of the stopping node, the peers' misses reach 0.18 instead of 0.53 during the handover. In the first half second of the outage they are 0.60 instead of 0.53, and 0.76 without any handover.
 - **It is no gain with a small hot set.** `RollingRestartMakesFewReadsLate` went from 841 to 461 late reads with the widecore client, but from 1,260 to 1,567 with stock routing.
 
+On real processes, 12 nodes x 256 MiB served 16,000 operations/s per core from data that 19 million appends had enlarged. Each version ran once, the new one first, with 0.01% steal time.
+The old one thus had slightly more data, and the longer event dilutes the new one's share of late reads. In absolute numbers, 100,000 reads were late instead of 260,000.
+
+| | Late reads; worst second, % | Rejected reads | Duration, s | Disk reads/s: first second, median, peak | Until a node serves; is then ready, s |
+|---|---|---|---|---|---|
+| Before, `d6bedce5` | 1.20; 10.4 | 16,797 | 134 | 52,000, 71,000, 90,000 | 6.0; at once |
+| After, `497d0664` | 0.24; 4.5 | 0 | 259 | 43,000, 49,000, 80,000 | 5.9; 15.8 |
+
 ## What failed
 
 | Attempt | Result |
