@@ -22,7 +22,7 @@ Which seconds had the 1,863 rejected writes was not recorded.
 
 ## What failed
 
-- **The steady run shared its machine with builds and tests**, at a load average of over 100. Some requests failed in 139 of its 180 intervals, and up to 70% in the last 130 s, while the measured CPU time per operation rose from 47 to as much as 186 us.
+- **The steady run shared its machine with builds and tests**, at a load average of over 100. Some requests failed in 138 of its 180 intervals, and up to 70% in the last 130 s, while the measured CPU time per operation rose from 47 to as much as 186 us.
   Earlier such episodes ended by themselves; this one lasted to the end. Memory and file sizes did not change, and the backlog ratio rose from 0.65 to at most 0.91. A lack of CPU is the likely cause, but the machine's load was not recorded.
 - **Both runs with data 17 times the memory lost their host**, with 3.8% and 16% steal time. That workload still has no passing run on 0.4.0.
 - **Short runs had flattered two workloads.** Small partitions passed 20 s at 20,000 on `3ede056d`, and `ingest` passed 10 s at 30,000. Both failed 60 s on `6abe4092`. The builds were not alternated, so a regression is not excluded.
