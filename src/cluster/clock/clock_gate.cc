@@ -40,4 +40,17 @@ Task<bool> ClockGate::verify_wall_offset(Duration wall_offset) const {
       estimate_.is_current_offset(measure_wall_offset());
 }
 
+Result<VerifiedTime> ClockGate::get_verified_time() const {
+  // The clock may step on either side of the reading.
+  RETURN_IF_ERROR(check_local_clock());
+  const VerifiedTime time(get_wall_microseconds(), estimate_.margin);
+  RETURN_IF_ERROR(check_local_clock());
+  return time;
+}
+
+Task<Result<VerifiedTime>> ClockGate::wait_for_verified_time() const {
+  if (!check_local_clock() && wait_for_comparison_) co_await wait_for_comparison_();
+  co_return get_verified_time();
+}
+
 }  // namespace widecore::cluster

@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "cluster/clock/clock_estimate.h"
+#include "cluster/clock/verified_time.h"
 #include "runtime/task.h"
 
 namespace widecore::cluster {
@@ -22,6 +23,10 @@ class ClockGate {
   // Call after check_local_clock() has failed at `wall_offset` from the monotonic clock. Waits for
   // a pending comparison with the peers, and returns whether that offset may assign timestamps.
   Task<bool> verify_wall_offset(Duration wall_offset) const;
+  // Returns the present. Errors: those of check_local_clock().
+  Result<VerifiedTime> get_verified_time() const;
+  // The same, but waits for a pending comparison with the peers, as follows a change of members.
+  Task<Result<VerifiedTime>> wait_for_verified_time() const;
 
  private:
   friend class ClockService;
