@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(widecore VERSION 0.4.0 LANGUAGES CXX)
+project(widecore VERSION 0.5.0 LANGUAGES CXX)
 
 option(WIDECORE_BUILD_TESTS "Build the unit and simulation tests" ON)
 option(WIDECORE_SANITIZE "Use the system allocator, for AddressSanitizer" OFF)

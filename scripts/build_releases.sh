@@ -3,7 +3,7 @@
 # upgrades. Those tests are skipped without them.
 source "$(dirname "$0")/common.sh"
 
-declare -A commits=([0.1.0]=83755f4 [0.2.0]=eded327 [0.3.0]=e52c9b1)
+declare -A commits=([0.1.0]=83755f4 [0.2.0]=eded327 [0.3.0]=e52c9b1 [0.4.0]=31f31298)
 
 install_packages "${BUILD_PACKAGES[@]}" git
 for version in "${!commits[@]}"; do

@@ -34,9 +34,21 @@ enum class Feature : uint8_t {
   counters = 5,
   service_levels = 5,
   cluster_backups = 5,
+
+  // Release 0.5.0.
+  import_verification = 6,
+  superseded_disks = 6,
+  empty_alias_targets = 6,
+  single_batch_records = 6,
+  counter_restores = 6,
+  backup_holds = 6,
+  restore_claims = 6,
+  revocation_barriers = 6,
+  connection_order = 6,
+  expiry_floors = 6,
 };
 
-inline constexpr uint16_t kLatestFeatureLevel = 5;
+inline constexpr uint16_t kLatestFeatureLevel = 6;
 
 inline bool is_feature_enabled(const Schema& schema, Feature feature) {
   return schema.feature_level >= std::to_underlying(feature);
@@ -44,7 +56,8 @@ inline bool is_feature_enabled(const Schema& schema, Feature feature) {
 
 // The oldest internode protocol whose nodes can read all that a cluster with `schema` writes.
 inline uint16_t get_min_protocol_version(const Schema& schema) {
-  return schema.feature_level < 5 ? 6 : 7;
+  if (schema.feature_level < 5) return 6;
+  return schema.feature_level < 6 ? 7 : 8;
 }
 
 }  // namespace widecore

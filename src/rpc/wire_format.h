@@ -9,7 +9,7 @@
 // The internode byte format, which docs/internals/internode-protocol.md specifies.
 namespace widecore::rpc {
 
-inline constexpr uint16_t kProtocolVersion = 7;
+inline constexpr uint16_t kProtocolVersion = 8;
 inline constexpr uint16_t kMinProtocolVersion = 6;  // Release 0.3.0.
 inline constexpr size_t kPreambleSize = 128;
 inline constexpr size_t kFrameHeaderSize = 18;

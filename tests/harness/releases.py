@@ -10,7 +10,7 @@ from harness import cluster as cluster_module
 from harness.cluster import REPOSITORY_ROOT, ClusterOptions, LocalCluster, run_cluster, wait_until
 
 PREVIOUS_RELEASE = "0.3.0"
-LATEST_FEATURE_LEVEL = 5
+LATEST_FEATURE_LEVEL = 6
 
 
 @contextmanager

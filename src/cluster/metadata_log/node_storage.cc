@@ -10,7 +10,7 @@
 namespace widecore::cluster {
 namespace {
 
-constexpr RecordFormat kFormat{"WCMD", 5};
+constexpr RecordFormat kFormat{"WCMD", 6};
 constexpr std::string_view kIdentityFile = "identity";
 constexpr std::string_view kRaftFile = "raft";
 constexpr std::string_view kMetadataFile = "metadata";

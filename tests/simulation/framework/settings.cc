@@ -159,7 +159,8 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
   const bool has_upgrade = settings.has_fault(FaultKind::rolling_upgrade);
   if (has_upgrade) {
     std::erase_if(settings.fault_kinds, needs_latest_feature_level);
-    // Below the latest level, a page above 256 KiB can show a part of a batch.
+    settings.earlier_feature_level = Random(Random{random}()).draw_bool(0.5) ? 4 : 5;
+    // Below level 5, a page above 256 KiB can show a part of a batch.
     settings.max_value_bytes = std::min<size_t>(settings.max_value_bytes, 3000);
   }
   if (!settings.has_fault(FaultKind::clock_skew)) settings.max_clock_skew = {};

@@ -111,6 +111,7 @@ struct Settings {
   int max_burst_size = 4;  // At least 4, the size of the smallest burst.
   Duration max_round_gap{};
   std::vector<FaultKind> fault_kinds;
+  uint16_t earlier_feature_level = 4;  // What the nodes support before FaultKind::rolling_upgrade.
 
   bool has_fault(FaultKind kind) const;
   bool has_disk_loss_faults() const;

@@ -29,7 +29,7 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, const Settings& setti
   simulation.set_network_options(settings.network);
   for (const uint32_t core_count : settings.core_counts) add_machine(core_count);
   if (settings.has_fault(FaultKind::rolling_upgrade)) {
-    for (Member& member : members_) member.max_feature_level = kLatestFeatureLevel - 1;
+    for (Member& member : members_) member.max_feature_level = settings.earlier_feature_level;
   }
   client_machine_.start_process();
 }
