@@ -58,6 +58,7 @@ class ClusterService {
 
   // Whether this core may assign timestamps. ClockService updates it.
   ClockGate& get_clock_gate() const { return *clock_gate_; }
+  rpc::RpcService& get_rpc() const { return rpc_; }
 
   bool has_announced_stop(NodeId id) const { return statuses_[id].has_announced_stop; }
   // The local node is always up, and any other that is not a participant is down.

@@ -38,7 +38,8 @@ enum class Feature : uint8_t {
   // Release 0.5.0.
   import_verification = 6,
   superseded_disks = 6,
-  empty_alias_targets = 6,
+  quorum_alias_writes = 6,
+  outdated_alias_columns = 6,
   single_batch_records = 6,
   counter_restores = 6,
   backup_holds = 6,

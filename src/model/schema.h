@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <variant>
@@ -94,9 +95,13 @@ struct TableSchema {
   // The table may lack those writes through its alias whose timestamps are at most this, because
   // they preceded its addition. It outlasts the alias. See kUnmeasuredTimestamp in model/alias.h.
   Timestamp max_missed_timestamp = kMissingTimestamp;
+  // The columns whose namesakes were dropped from the table that this table's alias reads. They
+  // still have the dropped values, so the alias must not get them again.
+  std::set<ColumnId> outdated_column_ids;
   WIDECORE_FIELDS(keyspace, name, table_id, uuid, version, columns, partition_key_count,
                   clustering_count, static_count, next_column_id, options, legacy_key_stage,
-                  target_tables, alias_change_count, is_loading, max_missed_timestamp)
+                  target_tables, alias_change_count, is_loading, max_missed_timestamp,
+                  outdated_column_ids)
 
   bool is_alias() const { return !target_tables.empty(); }
   std::span<const ColumnSchema> get_partition_key_columns() const {
