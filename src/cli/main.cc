@@ -1,5 +1,27 @@
+#include <algorithm>
+#include <span>
+
 #include "cli/bench/bench_command.h"
 #include "cli/commands.h"
+
+namespace {
+
+// CLI11 takes the next argument as a missing value. In `--name=$UNSET --cql-tls=true`, or with a
+// space for the first `=`, the second flag would be lost.
+void refuse_flags_as_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->check([](const std::string& value) {
+      return value.starts_with("--") ? "expected a value, got the flag " + value : "";
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) refuse_flags_as_values(*subcommand);
+}
+
+bool is_flag_with_empty_value(std::string_view argument) {
+  return argument.starts_with("--") && argument.find('=') == argument.size() - 1;
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   // Progress lines appear at once also in a pipe or a file.
@@ -14,6 +36,12 @@ int main(int argc, char** argv) {
   widecore::cli::add_bench_command(app, exit_code);
   widecore::cli::add_list_tokens_command(app, exit_code);
   widecore::cli::add_migrate_command(app, exit_code);
+  refuse_flags_as_values(app);
+  const std::span arguments(argv, argc);
+  if (const auto flag = std::ranges::find_if(arguments, is_flag_with_empty_value);
+      flag != arguments.end()) {
+    return app.exit(CLI::ArgumentMismatch(fmt::format("{} has no value", *flag)));
+  }
   CLI11_PARSE(app, argc, argv);
   const CLI::App* command = &app;
   while (!command->get_subcommands().empty()) command = command->get_subcommands().front();

@@ -1,6 +1,7 @@
 """The launcher, the admin API and start-up errors."""
 
 import json
+import re
 import socket
 import subprocess
 import sys
@@ -30,6 +31,25 @@ def get_widecore_error(*arguments: object) -> str:
     result = run_widecore(*arguments, check=False)
     assert result.returncode != 0, result.stdout
     return result.stderr
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["server", "--print-config", "--s3-config-file=", "--cores=3"],
+        ["server", "--print-config", "--s3-config-file", "--cores=3"],
+        ["server", "--print-config", "--s3-config-file=", "text"],
+        ["admin", "--host", "--json", "status"],
+        ["cluster", "status", "--directory=", "--json"],
+    ],
+)
+def test_flag_without_a_value_is_refused(arguments: list[str]) -> None:
+    assert re.search("has no value|expected a value, got the flag", get_widecore_error(*arguments))
+
+
+def test_empty_argument_is_an_empty_setting() -> None:
+    result = run_widecore("server", "--print-config", "--s3-config-file", "", "--cores=3")
+    assert "cores: 3" in result.stdout
 
 
 def test_stop_and_start_keep_data_and_settings(cluster: LocalCluster) -> None:
