@@ -31,7 +31,9 @@ Result<> evaluate_candidate_lists(std::span<const Condition> conditions, Evaluat
     }
     if (list.size() < 2 || condition.columns[0].kind != ColumnKind::partition_key) continue;
     SortedValues sorted;
-    RETURN_IF_ERROR(sorted.assign_values(condition.columns[0].type, list, context.work_bytes));
+    // The bytes of a key determine its partition.
+    RETURN_IF_ERROR(sorted.assign_values(condition.columns[0].type, list, context.work_bytes,
+                                         SortedValues::Identity::bytes));
     list.clear();
     for (const SortedValues::Entry& entry : sorted.get_entries()) list.push_back(entry.value);
   }

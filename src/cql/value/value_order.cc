@@ -86,7 +86,7 @@ Result<> charge_normalization(const CqlType& type, Bytes value, size_t& work_byt
 }
 
 Result<> SortedValues::assign_values(const CqlType& type, std::span<const Bytes> values,
-                                     size_t& work_bytes) {
+                                     size_t& work_bytes, Identity identity) {
   type_ = &type;
   entries_.clear();
   for (const Bytes value : values) {
@@ -95,8 +95,15 @@ Result<> SortedValues::assign_values(const CqlType& type, std::span<const Bytes>
     ASSIGN_OR_RETURN(entry.sort_key, make_sort_key(type, value, entry.buffer, work_bytes));
     max_sort_key_size_ = std::max(max_sort_key_size_, entry.sort_key.size());
   }
-  std::ranges::sort(entries_, make_sort_key_comparator(type), &Entry::sort_key);
-  entries_.erase(std::ranges::unique(entries_, {}, &Entry::sort_key).begin(), entries_.end());
+  const auto is_less = make_sort_key_comparator(type);
+  const bool compares_bytes = identity == Identity::bytes;
+  std::ranges::sort(entries_, [&](const Entry& left, const Entry& right) {
+    if (compares_bytes && left.sort_key == right.sort_key) return left.value < right.value;
+    return is_less(left.sort_key, right.sort_key);
+  });
+  const auto duplicates =
+      std::ranges::unique(entries_, {}, compares_bytes ? &Entry::value : &Entry::sort_key);
+  entries_.erase(duplicates.begin(), entries_.end());
   return {};
 }
 

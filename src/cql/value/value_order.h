@@ -29,8 +29,12 @@ class SortedValues {
     ByteBuffer buffer;
   };
 
+  // Equal values can have different bytes, as the decimals 1.5 and 1.50 do.
+  enum class Identity : uint8_t { value, bytes };
+
   // `type` and the bytes of `values` must outlive this object.
-  Result<> assign_values(const CqlType& type, std::span<const Bytes> values, size_t& work_bytes);
+  Result<> assign_values(const CqlType& type, std::span<const Bytes> values, size_t& work_bytes,
+                         Identity identity = Identity::value);
 
   std::span<const Entry> get_entries() const { return entries_; }
   Result<bool> contains_value(Bytes value, size_t& work_bytes) const;

@@ -34,6 +34,16 @@ TEST_F(ModificationTest, KeepsTheScaleOfDecimalKeys) {
   EXPECT_EQ(select_rows("SELECT c FROM d WHERE p = 2"), "3; 4");
 }
 
+TEST_F(ModificationTest, InSelectsEachPartitionOfEqualDecimals) {
+  execute_statements({"CREATE TABLE d (p decimal, q int, v int, PRIMARY KEY ((p, q)))",
+                      "UPDATE d SET v = 1 WHERE p IN (1.50, 2, 1.5, 1.50) AND q = 0"});
+  EXPECT_EQ(select_rows("SELECT count(*) FROM d"), "3");
+  EXPECT_EQ(select_rows("SELECT p FROM d WHERE p IN (2, 1.50, 1.5, 1.50) AND q = 0"),
+            "1.5; 1.50; 2");
+  execute_statements({"DELETE FROM d WHERE p IN (1.5, 1.50) AND q = 0"});
+  EXPECT_EQ(select_rows("SELECT p FROM d"), "2");
+}
+
 TEST_F(ModificationTest, KeepsTheScaleOfAClusteringValueAfterALaterWriteExpires) {
   execute_statements({"CREATE TABLE d (p int, c decimal, v int, PRIMARY KEY (p, c))",
                       "INSERT INTO d (p, c) VALUES (1, 1.50)",
