@@ -108,24 +108,26 @@ void append_startup_frame(ByteBuffer& output, int16_t stream, const StartupOptio
 }
 
 Result<StartupOptions> decode_startup(Bytes body) {
+  constexpr size_t kMaxDriverNameSize = 128;
   ByteReader reader(body);
   StringMap map = read_string_map(reader);
   if (reader.has_failed()) return make_malformed_message_error("STARTUP");
   // The Rust driver sends 4.0.0, whatever the server offers.
   if (!map[kCqlVersionKey].starts_with("3.") && !map[kCqlVersionKey].starts_with("4.")) {
     return make_error(ErrorCode::protocol_error,
-                      "STARTUP has CQL_VERSION '{}'; expected 3.x or 4.x", map[kCqlVersionKey]);
+                      "STARTUP has CQL_VERSION '{:.100}'; expected 3.x or 4.x",
+                      map[kCqlVersionKey]);
   }
   const std::string& compression = map[kCompressionKey];
   if (!compression.empty() && compression != "lz4") {
-    return make_error(ErrorCode::protocol_error, "STARTUP has COMPRESSION '{}'; expected lz4",
+    return make_error(ErrorCode::protocol_error, "STARTUP has COMPRESSION '{:.100}'; expected lz4",
                       compression);
   }
   return StartupOptions{.uses_lz4 = !compression.empty(),
                         .accepts_rate_limit_error = map.contains(kRateLimitErrorKey),
                         .accepts_hot_key_hint = map.contains(kHotKeyHintKey),
                         .accepts_drain_notice = map.contains(kDrainNoticeKey),
-                        .driver_name = map[kDriverNameKey]};
+                        .driver_name = map[kDriverNameKey].substr(0, kMaxDriverNameSize)};
 }
 
 void append_authenticate_frame(ByteBuffer& output, int16_t stream) {

@@ -30,6 +30,7 @@ from harness.frames import (
     encode_bytes,
     make_execute_frame,
     make_query_frame,
+    make_startup_frame,
     prepare_statement,
 )
 from harness.known_issues import assert_promise, expect_failure
@@ -45,6 +46,7 @@ OPTIONS = ClusterOptions(
 )
 ABSENT_KEY = 999
 INVALID_ERROR = 0x2200
+OVERLOADED_ERROR = 0x1001
 
 
 def measure_peak_excess(node: Node) -> float | None:
@@ -211,6 +213,27 @@ def test_many_connections_with_full_socket_buffers(node: Node) -> None:
             send_frames(connections, frames)
         for connection in connections:
             assert {connection.read_frame().opcode for _ in frames} == {Opcode.RESULT}
+
+
+@pytest.mark.parametrize("is_truncated", [True, False])
+def test_large_startup_frames_without_a_login(
+    is_truncated: bool, start_cluster: StartCluster
+) -> None:
+    [node] = start_cluster(ClusterOptions(1, 1, "64M")).nodes
+    raise_descriptor_limit()
+    frame = make_startup_frame(DRIVER_NAME="x" * 65_000)
+    with ExitStack() as stack:
+        connections = [stack.enter_context(RawConnection(node.address)) for _ in range(2000)]
+        for connection in connections:
+            if is_truncated:
+                connection.socket.sendall(frame.encode()[:-1])
+            else:
+                assert connection.exchange_frame(frame).opcode == Opcode.READY
+        open_connection(stack, node)
+        check_peak_memory(node)
+        if is_truncated:
+            assert connections[0].read_frame().get_error_code() == OVERLOADED_ERROR
+    check_peak_memory(node)
 
 
 def test_idle_connections_that_have_read_a_large_value(node: Node) -> None:

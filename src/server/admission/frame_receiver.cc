@@ -10,6 +10,10 @@ constexpr size_t kMediumFrameDivisor = 4;
 // Longer than a TCP retransmission takes.
 constexpr Duration kStallTimeout = 500ms;
 constexpr size_t kMinProgressBytes = 16_KiB;
+// The STARTUP of a stock driver, and the longest credentials, need no permit.
+constexpr size_t kMaxSmallHandshakeBodySize = 1280;
+// A connection cannot be evicted while it waits for a permit.
+constexpr Duration kMaxHandshakeWait = 2s;
 
 }  // namespace
 
@@ -64,6 +68,29 @@ Task<Result<Semaphore::Permit>> FrameReceiver::receive_body(Socket& socket, size
     }
   }
   CO_RETURN_IF_ERROR(outcome);
+  co_return permit;
+}
+
+Task<Result<Semaphore::Permit>> FrameReceiver::wait_for_handshake_body(Socket& socket,
+                                                                       size_t body_size,
+                                                                       MonotonicTime deadline) {
+  const auto make_overload_error = [&] {
+    return make_error(
+        ErrorCode::overloaded,
+        "no memory for a handshake message of {} bytes; too many clients are sending such messages",
+        body_size);
+  };
+  Semaphore::Permit permit;
+  if (body_size > kMaxSmallHandshakeBodySize) {
+    permit = co_await handshake_memory_.acquire(body_size, get_cached_time() + kMaxHandshakeWait);
+    if (!permit) co_return make_overload_error();
+  }
+  while (!co_await socket.wait_for_input(body_size,
+                                         permit ? get_cached_time() + kStallTimeout : deadline)) {
+    if (!socket.is_open() || get_cached_time() >= deadline)
+      co_return std::unexpected(socket.get_error());
+    if (permit && handshake_memory_.has_waiters()) co_return make_overload_error();
+  }
   co_return permit;
 }
 

@@ -17,6 +17,12 @@ class FrameReceiver {
   //         connection_failed: the connection ended, or `timeout` expired.
   Task<Result<Semaphore::Permit>> receive_body(Socket& socket, size_t body_size, Duration timeout,
                                                ByteBuffer& body);
+  // Waits until `socket` has the `body_size` bytes of a frame that precedes the login, and returns
+  // the permit for their memory. Such frames take none of the memory of other requests.
+  // Errors: overloaded: other handshakes have the memory, or wait while the client stalls.
+  //         connection_failed: the connection ended, or `deadline` expired.
+  Task<Result<Semaphore::Permit>> wait_for_handshake_body(Socket& socket, size_t body_size,
+                                                          MonotonicTime deadline);
   // Errors: invalid_argument. protocol_error: the size is evidence of a framing error.
   Result<> check_body_size(size_t body_size) const;
 
@@ -32,6 +38,7 @@ class FrameReceiver {
   // Separate, so that the time to receive a very large frame does not delay smaller ones.
   Semaphore large_frame_memory_;
   Semaphore medium_frame_memory_;
+  Semaphore handshake_memory_{1_MiB};
 };
 
 }  // namespace widecore::server

@@ -78,6 +78,15 @@ Task<> CqlConnection::read_frames(const PendingLogin& pending_login) {
     auto request = std::make_unique<QueuedRequest>();
     request->header = header;
     request->socket_arrival = arrival;
+    if (!is_ready) [[unlikely]] {
+      Result<Semaphore::Permit> permit = co_await services_.frame_receiver.wait_for_handshake_body(
+          socket_, header.body_size, handshake_deadline);
+      if (!permit) {
+        if (permit.error().code == ErrorCode::connection_failed) co_return;
+        co_return writer_.send_error(header.stream, permit.error());
+      }
+      request->frame_permit = std::move(*permit);
+    }
     if (header.body_size <= kMaxSmallBodySize || !is_ready) [[likely]] {
       if (!co_await socket_.wait_for_input(header.body_size, get_client_deadline())) co_return;
       request->body.assign(socket_.get_input().substr(0, header.body_size));

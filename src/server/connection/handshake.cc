@@ -7,6 +7,7 @@
 #include "cluster/cluster_service.h"
 #include "cql/statement_id.h"
 #include "runtime/unix_time.h"
+#include "security/secrets.h"
 
 namespace widecore::server {
 
@@ -20,7 +21,12 @@ Result<> Handshake::handle_message(const protocol::FrameHeader& header, Bytes me
                       std::to_underlying(header.opcode));
   }
   if (!needs_startup) {
-    ASSIGN_OR_RETURN(credentials_, protocol::decode_auth_response(message));
+    ASSIGN_OR_RETURN(const protocol::Credentials credentials,
+                     protocol::decode_auth_response(message));
+    // A pending login retains these. They match no role at this size either.
+    constexpr size_t kMaxSize = security::kMaxPasswordSize + 1;
+    credentials_ = {credentials.username.substr(0, kMaxSize),
+                    credentials.password.substr(0, kMaxSize)};
     return {};
   }
   ASSIGN_OR_RETURN(startup_options_, protocol::decode_startup(message));
@@ -71,7 +77,7 @@ Result<> Handshake::check_password() const {
 cql::ClientInfo Handshake::describe_client() const {
   const bool has_logged_in = is_complete() && authenticator_ != nullptr;
   // The name is the client's own bytes, which need not be valid text.
-  std::string driver_name = startup_options_.driver_name.substr(0, 128);
+  std::string driver_name = startup_options_.driver_name;
   std::ranges::replace_if(driver_name, std::not_fn(absl::ascii_isprint), '?');
   return {.address = socket_.get_remote_address(),
           .core = get_core_id(),
