@@ -24,6 +24,7 @@ from harness.known_issues import assert_promise
 from harness.load import create_records_table, find_wrong_keys, write_records
 from harness.releases import (
     PREVIOUS_RELEASE,
+    ROLLING_UPGRADE_RELEASES,
     run_release_cluster,
     upgrade_all_nodes,
     use_release,
@@ -53,10 +54,9 @@ def is_refused(session: Session, statement: str) -> bool:
 
 
 @pytest.mark.usefixtures("private_namespaces")
-def test_rolling_upgrade_keeps_every_write(tmp_path: Path) -> None:
-    with run_release_cluster(
-        PREVIOUS_RELEASE, tmp_path, ClusterOptions(memory_per_core="128M")
-    ) as cluster:
+@pytest.mark.parametrize("version", ROLLING_UPGRADE_RELEASES)
+def test_rolling_upgrade_keeps_every_write(version: str, tmp_path: Path) -> None:
+    with run_release_cluster(version, tmp_path, ClusterOptions(memory_per_core="128M")) as cluster:
         scenario = Scenario(cluster)
         with scenario.workload:
             scenario.wait_for_progress()
@@ -76,9 +76,12 @@ def test_rolling_upgrade_keeps_every_write(tmp_path: Path) -> None:
 
 @pytest.mark.usefixtures("private_namespaces")
 @pytest.mark.parametrize("node_count", [3, 5])
-def test_rolling_upgrade_serves_beside_a_dead_node(node_count: int, tmp_path: Path) -> None:
+@pytest.mark.parametrize("version", ROLLING_UPGRADE_RELEASES)
+def test_rolling_upgrade_serves_beside_a_dead_node(
+    version: str, node_count: int, tmp_path: Path
+) -> None:
     options = ClusterOptions(node_count, 1, "128M")
-    with run_release_cluster(PREVIOUS_RELEASE, tmp_path, options) as cluster:
+    with run_release_cluster(version, tmp_path, options) as cluster:
         *live_nodes, dead_node = cluster.nodes
         scenario = Scenario(cluster)
         with scenario.workload:
@@ -100,7 +103,7 @@ def test_rolling_upgrade_serves_beside_a_dead_node(node_count: int, tmp_path: Pa
         scenario.check_history()
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", PREVIOUS_RELEASE])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", *ROLLING_UPGRADE_RELEASES])
 def test_data_and_snapshots_open_after_a_stop_of_all_nodes(version: str, tmp_path: Path) -> None:
     with run_release_cluster(version, tmp_path, ClusterOptions(memory_per_core="128M")) as cluster:
         session = create_records_table(cluster.open_session())

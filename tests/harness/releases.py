@@ -9,7 +9,8 @@ import pytest
 from harness import cluster as cluster_module
 from harness.cluster import REPOSITORY_ROOT, ClusterOptions, LocalCluster, run_cluster, wait_until
 
-PREVIOUS_RELEASE = "0.3.0"
+PREVIOUS_RELEASE = "0.3.0"  # The oldest one whose nodes upgrade one at a time.
+ROLLING_UPGRADE_RELEASES = (PREVIOUS_RELEASE, "0.4.0")
 LATEST_FEATURE_LEVEL = 6
 
 
