@@ -88,6 +88,7 @@ struct Session {
   MarkerRefresh marker_refresh{};
   ClientClock client_clock;
   MonotonicTime connect_time{};
+  uint64_t connection_id = 0;  // See cluster::StatementOrigin. The first DROP or TRUNCATE sets it.
   // Core 0 reads it before it proposes a schema change, so access it through std::atomic_ref.
   bool has_input_ended = false;
   // If set, returns whether the end of the input has reached this host, even if it is unread.

@@ -44,8 +44,6 @@ enum class Feature : uint8_t {
   counter_restores = 6,
   backup_holds = 6,
   restore_claims = 6,
-  revocation_barriers = 6,
-  connection_order = 6,
   expiry_floors = 6,
 };
 

@@ -53,7 +53,8 @@ std::vector<ByteBuffer> make_query_frames(std::string_view pattern, size_t frame
 }
 
 bool needs_all_replicas(std::string_view change) {
-  return change.contains("default_time_to_live") || change.contains("RENAME");
+  return change.contains("default_time_to_live") || change.contains("RENAME") ||
+         change.contains("DROP ROLE");
 }
 
 size_t count_failures(std::span<const DirectReply> replies) {
@@ -712,12 +713,6 @@ TEST_F(DelayedTruncationTest, DiscardsNoWriteAfterItsClientClosedTheConnection) 
   EXPECT_EQ(write_after_statements({kTruncation}, std::nullopt), 1U);
 }
 
-// It equals a new statement on an idle connection, and a request that timed out may be applied.
-TEST_F(DelayedTruncationTest, StatementWithoutATimestampTakesEffectAtItsArrival) {
-  EXPECT_EQ(repeat_delayed_truncation(std::nullopt), 0U);
-  EXPECT_EQ(write_after_statements({}, std::nullopt), 1U);
-}
-
 TEST_F(DelayedTruncationTest, DiscardsNoWriteWithAClockThatIsFastByTheDelay) {
   EXPECT_EQ(repeat_delayed_truncation(4s), 1U);
 }
@@ -806,7 +801,7 @@ TEST_F(MissedRemovalTest, AlterWithoutAFaultFailsNoUnloggedBatchOfTwoTables) {
   EXPECT_THAT(errors, testing::IsEmpty());
 }
 
-TEST_F(MissedRemovalTest, KnownIssueContinuousAltersTimeOutALaggingCoordinator) {
+TEST_F(MissedRemovalTest, ContinuousAltersTimeOutNoLaggingCoordinator) {
   ASSERT_OK(execute_query(1, "CREATE TABLE simulation.other (id int PRIMARY KEY)"));
   const std::string batch = fmt::format(
       "BEGIN UNLOGGED BATCH {}; INSERT INTO simulation.other (id) VALUES (2) APPLY BATCH",
@@ -828,7 +823,7 @@ TEST_F(MissedRemovalTest, KnownIssueContinuousAltersTimeOutALaggingCoordinator) 
   for (const DirectReply& reply : replies) {
     if (!reply.message) errors.insert(reply.message.error().message);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, testing::IsEmpty()), "errors");
+  EXPECT_THAT(errors, testing::IsEmpty());
 }
 
 TEST_F(MissedRemovalTest, SchemaStatementsThatWaitForEachOtherAreNotLate) {

@@ -9,6 +9,7 @@ namespace widecore::cluster {
 namespace {
 
 constexpr Duration kLeaderRetryDelay = 50ms;
+constexpr Duration kMaxAlterationPause = 500ms;
 constexpr Duration kUpgradeCheckInterval = 1s;
 // Shorter than the request timeouts of drivers, so that they can try another node.
 constexpr Duration kPeerFetchTimeout = 1s;
@@ -19,10 +20,28 @@ std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
   return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}", reason);
 }
 
+Result<> check_connection_order(const MetadataState& state, const DiscardTimeline& timeline,
+                                const SchemaChange& change, StatementOrigin origin) {
+  const MetadataEpoch epoch =
+      timeline.find_epoch_before_send(origin.arrival_time, origin.max_delay);
+  if (origin.connection_id == 0 ||
+      !state.discards.has_repetition(change, origin.connection_id, epoch) ||
+      !state.evaluate_change(change, state.epoch + 1)) {
+    return {};
+  }
+  return make_error(ErrorCode::unavailable,
+                    "the statement was not applied, because it has no client timestamp, and may be "
+                    "a delayed copy of one that another connection has sent since this connection "
+                    "was opened; enable the driver's client timestamps, or use a new connection");
+}
+
 // The client of a delayed DROP or TRUNCATE may have repeated it and written data.
-Result<> check_statement_order(const MetadataState& state, const SchemaChange& change,
-                               StatementOrigin origin) {
-  if (!origin.client_timestamp) return {};
+Result<> check_statement_order(const MetadataState& state, const DiscardTimeline& timeline,
+                               const SchemaChange& change, StatementOrigin origin) {
+  if (!discards_data(change)) return {};
+  if (!state.creations.has_ordering_timestamp(change, origin)) {
+    return check_connection_order(state, timeline, change, origin);
+  }
   std::vector<Creation> recent_changes;
   const std::optional<QualifiedName> target = find_change_target(change);
   for (const ChangeOutcome& outcome : state.outcomes) {
@@ -41,6 +60,13 @@ Result<> check_statement_order(const MetadataState& state, const SchemaChange& c
                     "changed the same object, so this one was not applied; it was "
                     "delayed or repeated, or the clocks of the clients differ",
                     *origin.client_timestamp);
+}
+
+bool is_revocation(const RoleChange& change) {
+  using enum RoleChange::Kind;
+  return change.kind == drop || change.kind == revoke ||
+         (change.kind == alter &&
+          (change.password_hash || change.can_login == false || change.is_superuser == false));
 }
 
 struct PeerFetches {
@@ -106,6 +132,7 @@ void LogClient::start() {
       });
   spawn(SchedulingClass::system, run_registration_loop());
   spawn(SchedulingClass::system, run_feature_level_loop());
+  spawn(SchedulingClass::system, run_discard_timeline_loop());
   register_metric_function("widecore_feature_level",
                            "The level that all members support. It rises at the end of an upgrade.",
                            [this] { return replica_.get_state().schema->feature_level; });
@@ -120,11 +147,17 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change,
   if (truncation != nullptr) {
     CO_RETURN_IF_ERROR(co_await schema_barrier_.check_replicas_are_up(truncation->target));
   }
+  const auto* alteration = std::get_if<AlterTable>(&change);
+  if (alteration != nullptr &&
+      alteration->target.get_fields() == std::as_const(last_altered_table_).get_fields()) {
+    co_await sleep_until(next_alteration_time_);
+  }
   const MonotonicTime deadline = get_monotonic_time() + options_.metadata_timeout;
   // This barrier does not wait for `change_mutex_`, so it shows which entries are concurrent.
   if (truncation != nullptr) CO_RETURN_IF_ERROR(co_await apply_committed_entries(deadline));
   CO_ASSIGN_OR_RETURN(const ChangeOutcome outcome,
                       co_await decide_schema_change(change, precondition, origin, deadline));
+  const MonotonicTime decision_time = get_monotonic_time();
   const uint64_t change_count = replica_.get_state().schema->change_count;
   co_await failure_detector_.wait_for_schema_agreement(
       change_count, get_monotonic_time() + options_.schema_agreement_timeout);
@@ -139,6 +172,19 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change,
   if (truncation != nullptr && outcome.get_result()) {
     CO_RETURN_IF_ERROR(
         co_await schema_barrier_.wait_for_all_replicas(truncation->target, deadline));
+  }
+  // The slowest node needs about this long again to release the table, and then to complete the
+  // requests that have waited. Without the pause, a series of changes would starve them.
+  if (alteration != nullptr) {
+    const MonotonicTime now = get_monotonic_time();
+    last_altered_table_ = alteration->target;
+    next_alteration_time_ = now + std::min(2 * (now - decision_time), kMaxAlterationPause);
+  }
+  // A repetition waits too, although its role no longer exists.
+  if (const auto* role_change = std::get_if<RoleChange>(&change);
+      role_change != nullptr && is_revocation(*role_change) &&
+      (!outcome.error_code || outcome.error_code == ErrorCode::not_found)) {
+    CO_RETURN_IF_ERROR(co_await schema_barrier_.wait_for_revocation(change_count, deadline));
   }
   co_await publisher_.flush_statuses();
   co_return outcome.get_result();
@@ -334,6 +380,14 @@ Task<> LogClient::run_feature_level_loop() {
   }
 }
 
+Task<> LogClient::run_discard_timeline_loop() {
+  while (true) {
+    discard_timeline_.record_epoch(replica_.get_state().discards.get_last_epoch(),
+                                   get_monotonic_time());
+    std::ignore = co_await replica_.wait_until_applied(replica_.get_epoch() + 1, kNoDeadline);
+  }
+}
+
 Task<> LogClient::try_raise_feature_level() {
   const MetadataState& state = replica_.get_state();
   if (state.schema == nullptr || state.schema->feature_level >= kLatestFeatureLevel) co_return;
@@ -381,7 +435,7 @@ Task<Result<ChangeOutcome>> LogClient::decide_schema_change(const SchemaChange& 
     if (precondition) CO_RETURN_IF_ERROR(precondition(*replica_.get_state().schema));
     CO_RETURN_IF_ERROR(check_schema_growth(*replica_.get_state().schema, change));
     const MetadataState& state = replica_.get_state();
-    const Result<> order = check_statement_order(state, change, origin);
+    const Result<> order = check_statement_order(state, discard_timeline_, change, origin);
     // A TRUNCATE takes effect together with one that was committed after its arrival. One with a
     // later timestamp is proposed nevertheless, because it may be the repetition of a delayed one.
     is_redundant = truncation != nullptr && (!order || !origin.client_timestamp) &&
@@ -393,7 +447,7 @@ Task<Result<ChangeOutcome>> LogClient::decide_schema_change(const SchemaChange& 
   };
   while (true) {
     Result<ChangeOutcome> outcome =
-        co_await decide_or_extend<AlterKeyspace>(change, deadline, check, origin.client_timestamp);
+        co_await decide_or_extend<AlterKeyspace>(change, deadline, check, origin);
     if (is_redundant) co_return ChangeOutcome{.epoch = replica_.get_epoch()};
     if (outcome && outcome->error_code == ErrorCode::not_ready) {
       outcome = std::unexpected(outcome->get_result().error());
@@ -409,8 +463,7 @@ Task<Result<ChangeOutcome>> LogClient::decide_schema_change(const SchemaChange& 
 
 template <typename Change>
 Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, MonotonicTime deadline,
-                                                     ProposalCheck check,
-                                                     std::optional<int64_t> client_timestamp) {
+                                                     ProposalCheck check, StatementOrigin origin) {
   const Semaphore::Permit permit = co_await change_mutex_.acquire(1, deadline);
   if (!permit) {
     co_return make_error(ErrorCode::unavailable, "earlier schema changes are still waiting");
@@ -427,14 +480,14 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
   bool needs_entry = checked.has_value();
   if constexpr (std::is_same_v<Change, SchemaChange>) {
     // It may repeat a delayed DROP, which must then not discard what is created next.
-    needs_entry |= !checked && checked.error().code == ErrorCode::not_found && client_timestamp &&
-                   discards_data(change);
+    needs_entry |=
+        !checked && checked.error().code == ErrorCode::not_found && discards_data(change);
   }
   if (!needs_entry) {
     co_return ChangeOutcome{{}, state.epoch, checked.error().code, checked.error().message};
   }
   const ChangeCommand<Change> command{generate_uuid(get_random()), base_epoch, change,
-                                      client_timestamp};
+                                      origin.client_timestamp, origin.connection_id};
   const ProposalRequest request{.command = encode_command(command)};
   while (true) {
     const Result<> proposal = co_await call_leader(request, deadline);
@@ -449,11 +502,11 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
 template <typename Operation, typename Change>
 Task<Result<ChangeOutcome>> LogClient::decide_or_extend(const Change& change,
                                                         MonotonicTime deadline, ProposalCheck check,
-                                                        std::optional<int64_t> client_timestamp) {
+                                                        StatementOrigin origin) {
   const Operation* operation = std::get_if<Operation>(&change);
   while (true) {
     CO_ASSIGN_OR_RETURN(ChangeOutcome outcome,
-                        co_await decide_change(change, deadline, check, client_timestamp));
+                        co_await decide_change(change, deadline, check, origin));
     if (!operation || !outcome.error_code || !replica_.get_topology().transition) co_return outcome;
     if (replica_.get_topology().is_moving_data()) {
       const TopologyChange extension = ExtendTransition{*operation};

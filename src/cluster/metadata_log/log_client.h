@@ -53,6 +53,7 @@ class LogClient {
   // Starts the type history on all nodes, if the stored schema is from 0.1.0 and has none.
   Task<Result<>> start_type_history();
   Task<> run_feature_level_loop();
+  Task<> run_discard_timeline_loop();
   // Raises Schema::feature_level to that of this version, if all nodes support it.
   Task<> try_raise_feature_level();
   Task<Result<>> apply_committed_entries(MonotonicTime deadline);
@@ -67,14 +68,13 @@ class LogClient {
                                                    StatementOrigin origin, MonotonicTime deadline);
   template <typename Change>
   Task<Result<ChangeOutcome>> decide_change(const Change& change, MonotonicTime deadline,
-                                            ProposalCheck check = {},
-                                            std::optional<int64_t> client_timestamp = {});
+                                            ProposalCheck check = {}, StatementOrigin origin = {});
   // Like decide_change(), but an `Operation` extends a running transition, or waits for its
   // cleanup.
   template <typename Operation, typename Change>
   Task<Result<ChangeOutcome>> decide_or_extend(const Change& change, MonotonicTime deadline,
                                                ProposalCheck check = {},
-                                               std::optional<int64_t> client_timestamp = {});
+                                               StatementOrigin origin = {});
 
   const ClusterOptions& options_;
   Transport& transport_;
@@ -86,6 +86,10 @@ class LogClient {
   std::optional<rpc::Endpoint> last_leader_;
   // By the local epoch at its end, the start of the latest barrier.
   std::map<MetadataEpoch, MonotonicTime> barrier_start_times_;
+  DiscardTimeline discard_timeline_;
+  // The target of this node's last ALTER TABLE, and the earliest time of its next one.
+  QualifiedName last_altered_table_;
+  MonotonicTime next_alteration_time_;
   // With one change at a time from each node, an outcome is rarely evicted before it is read.
   Semaphore change_mutex_{1};
 };

@@ -53,6 +53,12 @@ void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
     outcome.error_code = version.error().code;
     outcome.error_message = std::move(version.error().message);
   }
+  if constexpr (std::is_same_v<Change, SchemaChange>) {
+    if (discards_data(command.change) &&
+        (!outcome.error_code || outcome.error_code == ErrorCode::not_found)) {
+      state.discards.record_statement(command.change, command.connection_id, state.epoch);
+    }
+  }
   state.outcomes.push_back(std::move(outcome));
   if (state.outcomes.size() > MetadataState::kMaxOutcomeCount) {
     state.evicted_epoch = state.outcomes.front().epoch;

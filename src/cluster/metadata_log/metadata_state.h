@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "cluster/membership/topology_change.h"
+#include "cluster/schema/discard_history.h"
 #include "cluster/schema/statement_order.h"
 #include "raft/types.h"
 #include "rpc/log_history.h"
@@ -21,7 +22,8 @@ struct ChangeCommand {
   Change change;
   // Of the client's request, in Unix microseconds. It does not affect the outcome.
   std::optional<int64_t> client_timestamp{};
-  WIDECORE_FIELDS(request_id, base_epoch, change, client_timestamp)
+  uint64_t connection_id = 0;  // See StatementOrigin. It does not affect the outcome either.
+  WIDECORE_FIELDS(request_id, base_epoch, change, client_timestamp, connection_id)
 };
 
 using SchemaCommand = ChangeCommand<SchemaChange>;
@@ -90,8 +92,9 @@ struct MetadataState {
   rpc::LogHistory history{};
   uint64_t leader_nonce = 0;  // Of the last entry, or 0 if that is empty.
   CreationIndex creations{};
+  DiscardHistory discards{};
   WIDECORE_FIELDS(epoch, topology, schema, voters, outcomes, evicted_epoch, file_owner, history,
-                  leader_nonce, creations)
+                  leader_nonce, creations, discards)
 
   // Starts `history` at `epoch`. Its first hash covers the table ids, to expose an earlier fork.
   void start_history();

@@ -362,18 +362,33 @@ Task<Result<>> SchemaBarrier::wait_for_all_replicas(const QualifiedName& table,
 Task<Result<>> SchemaBarrier::wait_for_all_replicas(PendingSchemaChange pending_change,
                                                     std::string_view change_name,
                                                     MonotonicTime deadline) {
+  const std::string replicas = co_await wait_for_confirmations(std::move(pending_change), deadline);
+  if (replicas.empty()) co_return Result<>();
+  co_return make_error(ErrorCode::timeout,
+                       "a {} is committed, but these replicas have not confirmed it: {}; "
+                       "they apply it when they return",
+                       change_name, replicas);
+}
+
+Task<Result<>> SchemaBarrier::wait_for_revocation(uint64_t change_count, MonotonicTime deadline) {
+  const std::string members = co_await wait_for_confirmations({change_count}, deadline);
+  if (members.empty()) co_return Result<>();
+  co_return make_error(
+      ErrorCode::timeout,
+      "the revocation is committed, but these nodes have not confirmed it, and may "
+      "still serve the role: {}; the others enforce it; repeat the statement when "
+      "they are up or removed",
+      members);
+}
+
+Task<std::string> SchemaBarrier::wait_for_confirmations(PendingSchemaChange pending_change,
+                                                        MonotonicTime deadline) {
   const MonotonicTime start_time = get_monotonic_time();
   while (true) {
-    const std::string replicas = co_await format_replicas(pending_change, [&](NodeId id) {
+    std::string replicas = co_await format_replicas(pending_change, [&](NodeId id) {
       return !failure_detector_.has_schema(id, pending_change.change_count);
     });
-    if (replicas.empty()) co_return Result<>();
-    if (get_monotonic_time() >= deadline) {
-      co_return make_error(ErrorCode::timeout,
-                           "a {} is committed, but these replicas have not confirmed it: {}; "
-                           "they apply it when they return",
-                           change_name, replicas);
-    }
+    if (replicas.empty() || get_monotonic_time() >= deadline) co_return replicas;
     co_await sleep_before_next_poll(start_time);
   }
 }

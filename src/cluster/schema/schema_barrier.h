@@ -40,6 +40,9 @@ class SchemaBarrier {
   Task<Result<>> check_replicas_are_up(const QualifiedName& table);
   // Call after it. Errors: timeout, with the replicas that have not saved the local schema.
   Task<Result<>> wait_for_all_replicas(const QualifiedName& table, MonotonicTime deadline);
+  // Waits for every member, suspended ones too, because each authorizes requests by itself.
+  // Errors: timeout, with the members that have not saved the schema with `change_count`.
+  Task<Result<>> wait_for_revocation(uint64_t change_count, MonotonicTime deadline);
 
  private:
   using NodePredicate = std::function<bool(NodeId)>;
@@ -63,6 +66,9 @@ class SchemaBarrier {
   Task<Result<>> check_drop_is_saved(const PendingSchemaChange& drop);
   Task<Result<>> wait_for_pending_change(const PendingSchemaChange& pending_change,
                                          MonotonicTime deadline);
+  // Returns the addresses of the replicas that lack `pending_change` at `deadline`, as one string.
+  Task<std::string> wait_for_confirmations(PendingSchemaChange pending_change,
+                                           MonotonicTime deadline);
   Task<Result<>> wait_for_all_replicas(PendingSchemaChange pending_change,
                                        std::string_view change_name, MonotonicTime deadline);
 

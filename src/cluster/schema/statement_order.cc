@@ -7,9 +7,9 @@
 namespace widecore::cluster {
 namespace {
 
-// TCP ends a connection long before it has delayed a statement this long. So timestamps that differ
-// by more are from different clocks, and a wrong clock blocks no other client indefinitely.
-constexpr uint64_t kMaxDelayMicroseconds = to_microseconds(1h);
+// Timestamps that differ by more are from different clocks, so a wrong clock blocks no other client
+// indefinitely.
+constexpr uint64_t kMaxDelayMicroseconds = to_microseconds(kMaxStatementDelay);
 // A timestamp that differs from its arrival time by no more may be from a correct clock.
 constexpr int64_t kClockToleranceMicroseconds = to_microseconds(1s);
 // A TRUNCATE or a new table repeats no DROP of its container, and may just be concurrent with one.
@@ -34,6 +34,10 @@ void add_timestamp(std::vector<int64_t>& timestamps, int64_t timestamp) {
   }
   timestamps.push_back(timestamp);
   if (timestamps.size() > kMaxPeriodCount) timestamps.erase(timestamps.begin());
+}
+
+int64_t get_arrival_microseconds(const StatementOrigin& origin) {
+  return get_wall_microseconds() - to_microseconds(get_monotonic_time() - origin.arrival_time);
 }
 
 bool replaces_contents(const SchemaChange& change) {
@@ -108,21 +112,24 @@ std::vector<int64_t> CreationIndex::collect_timestamps(const QualifiedName& targ
   return timestamps;
 }
 
+// A timestamp that is far from the time, and that the CREATE had too, is a constant.
+bool CreationIndex::has_ordering_timestamp(const SchemaChange& change,
+                                           const StatementOrigin& origin) const {
+  if (!origin.client_timestamp) return false;
+  const int64_t timestamp = *origin.client_timestamp;
+  const int64_t arrival = get_arrival_microseconds(origin);
+  return is_plausible_delay(std::min(timestamp, arrival), std::max(timestamp, arrival)) ||
+         !is_created_at(change, timestamp);
+}
+
 bool CreationIndex::is_superseded(const SchemaChange& change, const StatementOrigin& origin,
                                   std::span<const Creation> recent_changes) const {
   if (!discards_data(change)) return false;
   const int64_t client_timestamp = origin.client_timestamp.value();
   const int64_t now = get_wall_microseconds();
-  const int64_t arrival = now - to_microseconds(get_monotonic_time() - origin.arrival_time);
+  const int64_t arrival = get_arrival_microseconds(origin);
   const bool is_current = client_timestamp >= arrival - kClockToleranceMicroseconds &&
                           client_timestamp <= arrival + kClockToleranceMicroseconds;
-  // A timestamp that is far from the time, and that the CREATE had too, is a constant. It gives no
-  // order, like an absent one.
-  if (!is_plausible_delay(std::min(client_timestamp, arrival),
-                          std::max(client_timestamp, arrival)) &&
-      is_created_at(change, client_timestamp)) {
-    return false;
-  }
   const auto is_later = [&](const Creation& creation, uint64_t min_delay = 0) {
     const auto is_later_timestamp = [&](std::optional<int64_t> recorded) {
       if (!recorded || !is_plausible_delay(client_timestamp, *recorded, min_delay)) return false;

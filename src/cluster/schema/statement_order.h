@@ -13,6 +13,9 @@
 // client are ordered whatever its clock error is.
 namespace widecore::cluster {
 
+// TCP ends a connection long before it has delayed a statement this long.
+inline constexpr Duration kMaxStatementDelay = 1h;
+
 // What the coordinator knows about the time at which a client sent a schema statement.
 struct StatementOrigin {
   std::optional<int64_t> client_timestamp{};  // Unix microseconds.
@@ -20,6 +23,7 @@ struct StatementOrigin {
   MonotonicTime arrival_time = kNoDeadline;
   // The age of its connection, which the network cannot have delayed it beyond.
   Duration max_delay = Duration::max();
+  uint64_t connection_id = 0;  // Random. 0: the statement is a node's own.
 };
 
 // The log entry that created an object, or last emptied it.
@@ -43,10 +47,12 @@ class CreationIndex {
   // Call instead for a logged DROP or TRUNCATE whose target does not exist.
   void record_statement(const SchemaChange& change, std::optional<int64_t> client_timestamp);
 
+  // Whether `origin` has a timestamp that is no constant. It must have an arrival time.
+  bool has_ordering_timestamp(const SchemaChange& change, const StatementOrigin& origin) const;
   // Whether a statement that its client sent no earlier than `change` has created an object that
   // `change` discards or its keyspace, or has preceded that creation. `recent_changes` are the
   // known entries for the target of `change`. They replace the earlier timestamps in an index that
-  // a peer with release 0.3.0 has sent. `origin` must have a timestamp and an arrival time.
+  // a peer with release 0.3.0 has sent. Requires has_ordering_timestamp().
   bool is_superseded(const SchemaChange& change, const StatementOrigin& origin,
                      std::span<const Creation> recent_changes) const;
   // Returns the epoch of the last CREATE or TRUNCATE of `table`, or 0 if that is unknown.

@@ -132,6 +132,7 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
   if (is_destructive && session.poll_end_of_input && session.poll_end_of_input()) {
     std::atomic_ref(session.has_input_ended).store(true);
   }
+  if (is_destructive && session.connection_id == 0) session.connection_id = get_random()() | 1;
   const Duration connection_age = get_monotonic_time() - session.connect_time;
   const auto precondition = [&, login = session.login](const Schema& schema) -> Result<> {
     RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtProposal));
@@ -146,8 +147,9 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
   if (const auto* level = std::get_if<ServiceLevelStatement>(&plan.statement)) {
     co_return co_await execute_service_level_statement(services, *level, precondition, response);
   }
-  co_return co_await change_schema(services, *schema_statement, plan.keyspace, precondition,
-                                   {client_timestamp, arrival.latest, connection_age}, response);
+  co_return co_await change_schema(
+      services, *schema_statement, plan.keyspace, precondition,
+      {client_timestamp, arrival.latest, connection_age, session.connection_id}, response);
 }
 
 }  // namespace widecore::cql

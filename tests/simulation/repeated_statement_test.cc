@@ -1,0 +1,165 @@
+#include <gmock/gmock.h>
+
+#include "client/result_set.h"
+#include "cluster/cluster_service.h"
+#include "cluster/schema/discard_history.h"
+#include "protocol/error.h"
+#include "protocol/handshake.h"
+#include "simulation/fixtures/cluster_fixture.h"
+#include "simulation/framework/direct_request.h"
+#include "support/coroutine_test.h"
+
+// Schema and role statements without a client timestamp that a client repeats.
+namespace widecore::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kCreateKeyspace =
+    "CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}";
+constexpr std::string_view kCreateTable = "CREATE TABLE ks.t (id int PRIMARY KEY, a int, b int)";
+
+ByteBuffer make_query_frame(std::string_view text) {
+  ByteBuffer frame;
+  protocol::append_request_frame(
+      frame, 0, protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+  return frame;
+}
+
+// Returns whether the response is no error.
+Task<bool> exchange_frame(Socket& socket, Bytes frame) {
+  socket.get_output().append(frame);
+  EXPECT_TRUE(co_await socket.wait_for_input(protocol::kFrameHeaderSize, kNoDeadline));
+  const protocol::FrameHeader header = protocol::decode_frame_header(socket.get_input());
+  const size_t frame_size = protocol::kFrameHeaderSize + header.body_size;
+  EXPECT_TRUE(co_await socket.wait_for_input(frame_size, kNoDeadline));
+  socket.consume_input(frame_size);
+  co_return header.opcode != protocol::Opcode::error;
+}
+
+class RepeatedStatementTest : public testing::Test, protected ClusterFixture {
+ protected:
+  RepeatedStatementTest() : ClusterFixture(3) {}
+
+  void SetUp() override {
+    cluster.start_all_nodes();
+    simulation.run_for(3s);
+    execute_queries({kCreateKeyspace, kCreateTable});
+  }
+
+  // Uses a new connection to node 1.
+  Result<ByteBuffer> execute_query(std::string_view text) {
+    const auto send_request = [&] {
+      return send_direct_request(cluster.get_machine(1).get_address(), make_query_frame(text), 20s);
+    };
+    return simulation.run_task(client, send_request).message;
+  }
+  void execute_queries(std::initializer_list<std::string_view> texts) {
+    for (const std::string_view text : texts) EXPECT_OK(execute_query(text)) << text;
+  }
+  // For a node, a statement that is sent on it later equals one that the network has delayed.
+  void open_old_connection() {
+    simulation.run_task(client, [&]() -> Task<> {
+      // It is abandoned with the client process.
+      old_connection_ = new Socket(
+          (co_await connect_to({cluster.get_machine(0).get_address(), 9042}, {})).value());
+      ByteBuffer frame;
+      protocol::append_startup_frame(frame, 0, {});
+      EXPECT_TRUE(co_await exchange_frame(*old_connection_, frame.view()));
+    });
+  }
+  bool try_old_connection(std::string_view text) {
+    const ByteBuffer frame = make_query_frame(text);
+    return simulation.run_task(client,
+                               [&] { return exchange_frame(*old_connection_, frame.view()); });
+  }
+  void expect_refusal_after(std::string_view text,
+                            std::initializer_list<std::string_view> statements) {
+    open_old_connection();
+    execute_queries(statements);
+    execute_queries({"INSERT INTO ks.t (id, a) VALUES (1, 2)"});
+    EXPECT_FALSE(try_old_connection(text)) << text;
+    Result<ByteBuffer> rows = execute_query("SELECT id FROM ks.t WHERE a = 2 ALLOW FILTERING");
+    ASSERT_OK(rows);
+    EXPECT_EQ(client::ResultSet::decode(std::move(*rows))->get_row_count(), 1U) << text;
+  }
+
+ private:
+  Socket* old_connection_ = nullptr;
+};
+
+TEST_F(RepeatedStatementTest, DelayedStatementDiscardsNoWriteAfterItsRepetition) {
+  expect_refusal_after("TRUNCATE ks.t", {"TRUNCATE ks.t"});
+  expect_refusal_after("TRUNCATE ks.t", {"DROP TABLE ks.t", kCreateTable});
+  expect_refusal_after("DROP TABLE ks.t", {"DROP TABLE ks.t", kCreateTable});
+  expect_refusal_after("DROP TABLE ks.t", {"DROP KEYSPACE ks", kCreateKeyspace, kCreateTable});
+  expect_refusal_after("DROP KEYSPACE ks", {"DROP KEYSPACE ks", kCreateKeyspace, kCreateTable});
+  expect_refusal_after("ALTER TABLE ks.t DROP a",
+                       {"ALTER TABLE ks.t DROP a", "ALTER TABLE ks.t ADD a int"});
+}
+
+TEST_F(RepeatedStatementTest, RepetitionWithoutAnEffectCounts) {
+  execute_queries({"DROP TABLE ks.t"});
+  expect_refusal_after("DROP TABLE IF EXISTS ks.t", {"DROP TABLE IF EXISTS ks.t", kCreateTable});
+}
+
+TEST_F(RepeatedStatementTest, EvictedRepetitionCounts) {
+  open_old_connection();
+  execute_queries({"TRUNCATE ks.t"});
+  for (size_t index = 0; index < cluster::DiscardHistory::kMaxEntryCount; ++index) {
+    ASSERT_OK(execute_query(fmt::format("DROP TABLE IF EXISTS ks.t{}", index)));
+  }
+  EXPECT_FALSE(try_old_connection("TRUNCATE ks.t"));
+  execute_queries({"TRUNCATE ks.t"});
+}
+
+TEST_F(RepeatedStatementTest, OtherStatementsRefuseNothing) {
+  execute_queries({"TRUNCATE ks.t"});
+  open_old_connection();
+  execute_queries(
+      {"CREATE TABLE ks.u (id int PRIMARY KEY)", "TRUNCATE ks.u", "ALTER TABLE ks.t DROP b"});
+  for (const std::string_view text : {"TRUNCATE ks.t", "TRUNCATE ks.t", "ALTER TABLE ks.t DROP a",
+                                      "DROP TABLE ks.u", "DROP KEYSPACE ks"}) {
+    EXPECT_TRUE(try_old_connection(text)) << text;
+  }
+}
+
+TEST_F(RepeatedStatementTest, DelayedAliasChangeUndoesNoSwitch) {
+  execute_queries(
+      {"CREATE TABLE ks.u (id int PRIMARY KEY, a int, b int)", "CREATE ALIAS ks.v FOR t"});
+  open_old_connection();
+  execute_queries({"ALTER ALIAS ks.v FOR t ALSO WRITE u"});
+  EXPECT_TRUE(try_old_connection("ALTER ALIAS ks.v FOR u ALSO WRITE t"));
+  EXPECT_FALSE(try_old_connection("ALTER ALIAS ks.v FOR t ALSO WRITE u"));
+}
+
+TEST(DiscardTimelineTest, StatementIsDelayedByAtMostAnHour) {
+  const MonotonicTime start_time(10h);
+  cluster::DiscardTimeline timeline;
+  timeline.record_epoch(MetadataEpoch(3), start_time);
+  timeline.record_epoch(MetadataEpoch(7), start_time + 10min);
+  EXPECT_EQ(timeline.find_epoch_before_send(start_time + 69min, 69min), MetadataEpoch(3));
+  EXPECT_EQ(timeline.find_epoch_before_send(start_time + 71min, 71min), MetadataEpoch(7));
+}
+
+TEST_F(RepeatedStatementTest, RevocationSucceedsOnlyOnceEveryNodeHasIt) {
+  execute_queries({"CREATE ROLE r WITH PASSWORD = 'old' AND LOGIN = true AND SUPERUSER = true"});
+  cluster.isolate_node(0);
+  simulation.run_for(10s);
+  execute_queries({"GRANT SELECT ON KEYSPACE ks TO r", "ALTER ROLE r WITH LOGIN = true"});
+  for (const std::string_view text :
+       {"REVOKE SELECT ON KEYSPACE ks FROM r", "ALTER ROLE r WITH SUPERUSER = false",
+        "ALTER ROLE r WITH PASSWORD = 'new'", "ALTER ROLE r WITH LOGIN = false", "DROP ROLE r",
+        "DROP ROLE r", "DROP ROLE IF EXISTS r"}) {
+    const Result<ByteBuffer> reply = execute_query(text);
+    ASSERT_FALSE(reply) << text;
+    EXPECT_THAT(reply.error().message, HasSubstr("may still serve the role: 10.0.2.0")) << text;
+  }
+  cluster.end_isolations();
+  execute_queries({"DROP ROLE IF EXISTS r"});
+  EXPECT_EQ(cluster.get_first_core(0).cluster->get_metadata()->get_schema().find_role("r"),
+            nullptr);
+}
+
+}  // namespace
+}  // namespace widecore::simulation
