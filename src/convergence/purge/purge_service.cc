@@ -171,7 +171,12 @@ PurgeService::PurgeService(rpc::RpcService& rpc, cluster::ClockService& clock,
 
 Task<Result<>> PurgeService::load_state() {
   Result<PurgeState> state = co_await load_state_file(options_.state_path, first_writes_);
-  if (!state && state.error().code == ErrorCode::not_found) state = PurgeState();
+  if (!state && state.error().code == ErrorCode::not_found) {
+    state = PurgeState();
+    PurgeState stored_tables;
+    co_await first_writes_.add_untracked_tables(stored_tables);
+    is_directory_new_ = stored_tables == PurgeState();
+  }
   if (!state) {
     if (state.error().code != ErrorCode::corruption) co_return std::unexpected(state.error());
     log_warning("{}; writes are refused until the peers have supplied the purge state",
@@ -207,8 +212,12 @@ Task<> PurgeService::start_service() {
       spawn(merge_with_retries(std::move(addition)));
   });
   const Result<bool> has_marker = co_await check_path_exists(get_tracking_marker_path(options_));
-  if (!has_marker.value_or(false) ||
-      !is_feature_enabled(get_metadata()->get_schema(), Feature::first_write_times)) {
+  const bool is_tracking =
+      is_feature_enabled(get_metadata()->get_schema(), Feature::first_write_times);
+  if (is_tracking && is_directory_new_) {
+    // All that it stores comes from peers that track first writes.
+    spawn(write_tracking_marker());
+  } else if (!is_tracking || !has_marker.value_or(false)) {
     spawn(record_untracked_tables());
   }
   co_await floors_.start_service();
@@ -687,7 +696,11 @@ Task<> PurgeService::record_untracked_tables() {
   }
   co_await first_writes_.add_untracked_tables(state);
   co_await merge_with_retries(std::move(state));
-  while (is_final && !co_await replace_file(get_tracking_marker_path(options_), {})) {
+  if (is_final) co_await write_tracking_marker();
+}
+
+Task<> PurgeService::write_tracking_marker() {
+  while (!co_await replace_file(get_tracking_marker_path(options_), {})) {
     co_await sleep_for(kRecoveryRetryInterval);
   }
 }

@@ -161,6 +161,7 @@ class PurgeService {
   Task<> merge_or_defer(PurgeState addition);
   Task<> record_backward_step(Duration purge_offset);
   Task<> record_untracked_tables();
+  Task<> write_tracking_marker();
   Task<> recover_state();
   Task<> learn_reset();
   double measure_horizon_age() const;
@@ -171,6 +172,7 @@ class PurgeService {
   uint64_t process_id_ = get_random()();  // Also new after a PurgeReset.
   cluster::ClockService& clock_;
   FirstWriteTracker first_writes_;
+  bool is_directory_new_ = false;  // At the start, it had no purge state and no rows.
   FloorService floors_{rpc_, clock_, cores_, options_.margin};
   FloorInstallation batch_log_floors_;  // Of the nodes of the last raise_write_cutoff().
   Semaphore state_mutex_{1};
