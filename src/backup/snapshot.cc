@@ -5,6 +5,7 @@
 #include "backup/snapshot_format.h"
 #include "backup/snapshot_horizons.h"
 #include "base/logging.h"
+#include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/recovery/recovery_service.h"
@@ -475,7 +476,17 @@ Task<Result<SnapshotSummary>> create_snapshot(BackupContext& context,
                          "--allow-stale-schema saves its data anyway",
                          caught_up.error().message);
   }
-  const int64_t start_microseconds = get_wall_microseconds();
+  // The start of a snapshot decides which deletions a restore takes it to have.
+  const Result<cluster::VerifiedTime> start_time =
+      co_await services.cluster.get_clock_gate().wait_for_verified_time();
+  if (!start_time && !request.allows_stale_schema) {
+    co_return make_error(start_time.error().code,
+                         "this node cannot date a snapshot: {}; --allow-stale-schema saves its "
+                         "data anyway",
+                         start_time.error().message);
+  }
+  const int64_t start_microseconds =
+      start_time ? start_time->get_microseconds() : get_wall_microseconds();
   const std::string name =
       request.name.value_or(std::to_string(start_microseconds / kMicrosecondsPerSecond));
   CO_ASSIGN_OR_RETURN(const std::string directory,
@@ -492,7 +503,7 @@ Task<Result<SnapshotSummary>> create_snapshot(BackupContext& context,
                                                     manifest.schema));
   SnapshotOrigin& origin = manifest.origin.emplace(
       co_await describe_origin(*metadata, manifest.schema, name, start_microseconds));
-  origin.is_intact &= caught_up.has_value();
+  origin.is_intact &= caught_up && start_time;
   std::optional<Snapshot> base;
   if (request.base_name) {
     CO_ASSIGN_OR_RETURN(base, co_await attach_base(context, *request.base_name, origin, manifest));
@@ -501,7 +512,7 @@ Task<Result<SnapshotSummary>> create_snapshot(BackupContext& context,
   co_await run_on_all_cores([&] { context.get_services().purge_gate.freeze_horizons(); });
   record_final_horizons(context, manifest.schema, origin);
   record_former_horizons(context, manifest.schema, origin);
-  co_await record_delivered_times(context, origin);
+  co_await record_delivered_times(context, origin, start_time.has_value());
   ProgressCounter progress(request.report_progress);
   Result<> result = co_await write_content_files(context, snapshot, base ? &*base : nullptr,
                                                  LostSpanPolicy::fail, progress);

@@ -6,6 +6,7 @@
 
 #include "backup/backup_context.h"
 #include "backup/table_selection.h"
+#include "cluster/clock/clock_service.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_messages.h"
@@ -46,7 +47,14 @@ WallSeconds subtract_margins(BackupContext& context, const SnapshotOrigin& origi
 
 }  // namespace
 
-Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin) {
+Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin,
+                              bool is_start_verified) {
+  // A verified clock may be fast by the margin, and the coordinator of a later write may have one
+  // that is slow by the margin.
+  const WallSeconds median_time = context.clock.get_median_seconds();
+  const WallSeconds start_time =
+      std::min<WallSeconds>(subtract_margins(context, origin, 1),
+                            std::max<int64_t>(0, median_time - context.purge_margin.count()));
   const std::set<NodeId> holders = list_other_replicas(origin);
   std::vector<Task<bool>> checks;
   checks.reserve(holders.size());
@@ -57,14 +65,13 @@ Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin) {
   auto holder = holders.begin();
   for (const bool result : co_await when_all(std::move(checks))) has_delivered[*holder++] = result;
 
-  // The coordinator of a later write may have a clock that is slow by the margin.
-  const WallSeconds start_time = subtract_margins(context, origin, 1);
   for (auto& [keyspace, placement] : origin.placements) {
     for (ReplicatedRange& range : placement.ranges) {
       range.is_caught_up =
           std::ranges::all_of(range.replicas, [&](NodeId id) { return has_delivered.at(id); });
-      range.delivered_time =
-          range.is_caught_up ? start_time : find_horizon_bounds(context, range.span).first;
+      range.delivered_time = range.is_caught_up && is_start_verified
+                                 ? start_time
+                                 : find_horizon_bounds(context, range.span).first;
     }
   }
 }
@@ -152,10 +159,14 @@ bool may_have_purged_deletions(BackupContext& context, const convergence::PurgeS
   const WallSeconds former_horizon = state.get_former_horizon(target.table_id);
   const bool counts_former_horizon =
       first_write_time || former_horizon > state.get_hold_time(target.table_id);
+  // Release 0.4.0 and earlier dated a snapshot by any clock.
+  const bool is_dated_in_future =
+      subtract_margins(context, origin, 2) > context.clock.get_median_seconds();
   return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
-    const WallSeconds time =
-        std::max(first_write_time.value_or(0),
-                 range.delivered_time.value_or(subtract_margins(context, origin, 1)));
+    const WallSeconds delivered_time =
+        is_dated_in_future ? 0
+                           : range.delivered_time.value_or(subtract_margins(context, origin, 1));
+    const WallSeconds time = std::max(first_write_time.value_or(0), delivered_time);
     if (counts_former_horizon && former_horizon > time) return true;
     const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
       return range_state.horizon.get_table_horizon(target.table_id, grace) > time;

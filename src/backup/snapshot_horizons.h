@@ -13,7 +13,8 @@ struct BackupContext;
 
 // Sets is_caught_up and delivered_time of each range. Call it before any data is read. It waits a
 // few seconds at most for the other replicas to deliver their writes.
-Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin);
+Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin,
+                              bool is_start_verified);
 
 // Sets final_horizon of each range, and gc_grace_seconds of the tables of `schema`. Call it once
 // all cores have frozen their horizons for the snapshot.
