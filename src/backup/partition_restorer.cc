@@ -92,7 +92,7 @@ Task<Result<>> PartitionRestorer::finish_partition() {
 
 Task<Result<>> PartitionRestorer::wait_for_writes() {
   co_await writes_.wait();
-  co_return write_status_ ? size_status_ : write_status_;
+  co_return write_status_;
 }
 
 Task<Result<>> PartitionRestorer::upload_buffered_parts() {
@@ -104,11 +104,9 @@ Task<Result<>> PartitionRestorer::upload_buffered_parts() {
   }
   for (ByteBuffer& part : std::exchange(partition.buffered_parts, {})) {
     if (const Result<> valid = co_await validate_mutation_size(find_largest_value(part)); !valid) {
-      size_status_ = make_error(
-          ErrorCode::invalid_argument,
-          "all was restored but the partitions with a value that is too large, such as in table {} "
-          "at token {}: {}",
-          format_table_name(partition.table), compute_token(partition.key), valid.error().message);
+      oversized_partition_ =
+          fmt::format("table {} at token {}: {}", format_table_name(partition.table),
+                      compute_token(partition.key), valid.error().message);
       partition_.reset();
       co_return Result<>();
     }
@@ -202,6 +200,13 @@ Task<Result<>> PartitionRestorer::attempt_write(const TableSchema& table,
          .creation_time = now}));
   }
   co_return Result<>();
+}
+
+std::unexpected<Error> make_oversized_value_error(std::string_view oversized_partition) {
+  return make_error(
+      ErrorCode::invalid_argument,
+      "all was restored but the partitions with a value that is too large, such as in {}",
+      oversized_partition);
 }
 
 }  // namespace widecore::backup

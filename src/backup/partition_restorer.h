@@ -30,9 +30,11 @@ class PartitionRestorer {
   Task<Result<>> add_part(ByteBuffer part);
   Task<Result<>> finish_partition();
 
-  // Errors: those of a mutation. invalid_argument: a partition was omitted, because one of its
-  // values exceeds the size of a mutation.
+  // Errors: those of a mutation.
   Task<Result<>> wait_for_writes();
+  // Describes a partition that was omitted, because one of its values exceeds the size of a
+  // mutation. It is empty if there is none.
+  const std::string& get_oversized_partition() const { return oversized_partition_; }
 
  private:
   struct Partition {
@@ -67,7 +69,10 @@ class PartitionRestorer {
   Semaphore in_flight_bytes_;
   WaitGroup writes_;
   Result<> write_status_;
-  Result<> size_status_;
+  std::string oversized_partition_;
 };
+
+// Call it only once all other partitions are restored.
+std::unexpected<Error> make_oversized_value_error(std::string_view oversized_partition);
 
 }  // namespace widecore::backup

@@ -23,6 +23,7 @@ constexpr size_t kProgressStepBytes = 128_KiB;
 struct RestoreOmissions {
   bool has_corrupt_blocks = false;
   bool has_damaged_spans = false;
+  std::string oversized_partition;
 };
 
 Result<> check_target_is_unchanged(const BackupServices& services, const TableSchema& target) {
@@ -102,6 +103,7 @@ class FileRestorer {
   Task<Result<>> restore_chain(const std::vector<Snapshot>& chain) {
     const Result<> read_status = co_await read_chain(chain);
     const Result<> write_status = co_await partition_restorer_.wait_for_writes();
+    omissions_.oversized_partition = partition_restorer_.get_oversized_partition();
     co_return read_status ? write_status : read_status;
   }
 
@@ -256,8 +258,11 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
   for (const auto& table : summary.targets) {
     CO_RETURN_IF_ERROR(check_target_is_unchanged(context.get_services(), *table));
   }
+  for (const Result<RestoreOmissions>& omissions : outcomes) CO_RETURN_IF_ERROR(omissions);
   for (const Result<RestoreOmissions>& omissions : outcomes) {
-    CO_RETURN_IF_ERROR(omissions);
+    if (!omissions->oversized_partition.empty()) {
+      co_return make_oversized_value_error(omissions->oversized_partition);
+    }
     summary.has_skipped_damaged_spans |= omissions->has_damaged_spans;
     if (omissions->has_corrupt_blocks && receipt.origin) receipt.origin->is_intact = false;
   }

@@ -185,17 +185,23 @@ Task<> add_unrecoverable_losses(std::shared_ptr<const cluster::ClusterMetadata> 
 }
 
 // The pending losses are fetched first, so that one which is accepted meanwhile is not missed.
-Task<Result<Receipts>> fetch_receipts_and_losses(const BackupServices& services,
-                                                 cluster::NodeInfo node,
-                                                 PendingLosses& pending_losses,
-                                                 PermanentLosses& losses) {
+Task<Result<>> fetch_all_losses(const BackupServices& services, cluster::NodeInfo node,
+                                PendingLosses& pending_losses, PermanentLosses& losses) {
   const rpc::Endpoint peer = node.get_endpoint();
   const Result<PermanentLosses> response = co_await services.rpc.call(
       peer, PendingLossQuery{.includes_shared_spans = true}, get_monotonic_time() + kQueryTimeout);
   CO_RETURN_IF_ERROR(response);
   add_pending_losses(pending_losses, node.id, *response);
-  CO_RETURN_IF_ERROR(co_await fetch_losses(services, peer, losses));
-  co_return co_await services.rpc.call(peer, ReceiptQuery(), get_monotonic_time() + kQueryTimeout);
+  co_return co_await fetch_losses(services, peer, losses);
+}
+
+Task<Result<Receipts>> fetch_receipts_and_losses(const BackupServices& services,
+                                                 cluster::NodeInfo node,
+                                                 PendingLosses& pending_losses,
+                                                 PermanentLosses& losses) {
+  CO_RETURN_IF_ERROR(co_await fetch_all_losses(services, node, pending_losses, losses));
+  co_return co_await services.rpc.call(node.get_endpoint(), ReceiptQuery(),
+                                       get_monotonic_time() + kQueryTimeout);
 }
 
 bool overlaps_restored_ranges(const convergence::PermanentLoss& loss, const SnapshotOrigin& origin,
@@ -226,6 +232,27 @@ Task<> invalidate_lost_restores(Receipts& receipts, const PermanentLosses& losse
 }
 
 }  // namespace
+
+Task<LossIds> collect_loss_ids(BackupContext& context) {
+  const BackupServices& services = context.get_services();
+  const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster.get_metadata();
+  PendingLosses pending_losses;
+  add_pending_losses(pending_losses, metadata->get_local_node_id(),
+                     list_pending_losses(context, /*includes_shared_spans=*/true));
+  PermanentLosses losses = services.purge_gate.get_state().get_permanent_losses();
+  std::vector<Task<Result<>>> queries;
+  for (const cluster::NodeInfo& peer : list_queried_peers(*metadata)) {
+    if (!services.cluster.is_node_up(peer.id)) continue;
+    queries.push_back(fetch_all_losses(services, peer, pending_losses, losses));
+  }
+  std::ignore = co_await when_all(std::move(queries));
+  co_await add_unrecoverable_losses(metadata, pending_losses, losses);
+  LossIds loss_ids;
+  for (const auto& [id, loss] : losses) {
+    for (const TableId table_id : loss.table_ids) loss_ids[table_id].insert(id);
+  }
+  co_return loss_ids;
+}
 
 RestoreLedger::RestoreLedger(BackupContext& context) : context_(context) {
   context.get_services().rpc.register_call_handler<ReceiptQuery>(

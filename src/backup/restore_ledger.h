@@ -51,6 +51,12 @@ struct ClusterReceipts {
   std::vector<std::string> unanswered_nodes;  // Their restores are unknown.
 };
 
+using LossIds = std::map<TableId, std::set<uint64_t>>;
+
+// Returns the losses of spans without an intact replica that the reachable nodes know. One that
+// still awaits its rebuild has another id in each call. It runs on core 0.
+Task<LossIds> collect_loss_ids(BackupContext& context);
+
 // Records this node's restores durably, and collects those of all nodes, since any node may restore
 // any part of a backup. Further nodes keep copies, because the receipt of an outdated snapshot must
 // outlive its node. Ownership: core 0, until the process ends.

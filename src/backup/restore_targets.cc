@@ -6,6 +6,7 @@
 #include "backup/snapshot_horizons.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
+#include "model/alias.h"
 #include "model/features.h"
 
 namespace widecore::backup {
@@ -29,6 +30,36 @@ Result<std::shared_ptr<const TableSchema>> find_explicit_target(const Schema& sc
   return make_error(ErrorCode::invalid_argument,
                     "--into needs one table, but alias {} writes {} tables", qualified_name,
                     targets.size());
+}
+
+// The tables of an alias were saved at different moments, so each may have writes that the other
+// lacks. An alias that writes both could switch between them.
+Result<> check_aliases_cannot_switch(const Schema& saved_schema, const Schema& schema,
+                                     bool is_same_cluster, const RestoreTargets& targets) {
+  for (const auto& [source_id, target] : targets) {
+    const TableSchema& table = *target.table;
+    const TableSchema& source = *target.source;
+    const KeyspaceSchema& keyspace = *schema.find_keyspace(table.keyspace);
+    const TableSchema* alias = find_alias_of_table(keyspace, table.name);
+    const TableSchema* saved_alias =
+        find_alias_of_table(*saved_schema.find_keyspace(source.keyspace), source.name);
+    if (alias == nullptr || saved_alias == nullptr || table.name != source.name ||
+        (is_same_cluster && source_id == table.table_id)) {
+      continue;
+    }
+    const auto is_saved_and_readable = [&](const std::string& name) {
+      const auto claim = schema.restore_claims->find(keyspace.tables.at(name)->table_id);
+      return std::ranges::count(saved_alias->target_tables, name) != 0 &&
+             (claim == schema.restore_claims->end() || claim->second.writing_alias.empty());
+    };
+    if (std::ranges::count_if(alias->target_tables, is_saved_and_readable) < 2) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      "nothing was restored: alias {0} writes several of the tables, which were "
+                      "saved at different moments, so a switch between them would lose writes; "
+                      "first run ALTER ALIAS {0} FOR {1}",
+                      format_table_name(*alias), alias->target_tables[0]);
+  }
+  return {};
 }
 
 // A snapshot of format version 1 may have any range, and may lack a deletion of any age.
@@ -95,6 +126,7 @@ Result<RestoreTargets> match_tables(const SnapshotManifest& manifest, const Sche
                       "other tables with --table",
                       summary.skipped_tables[0]);
   }
+  RETURN_IF_ERROR(check_aliases_cannot_switch(manifest.schema, schema, is_same_cluster, targets));
   return targets;
 }
 

@@ -45,6 +45,7 @@ Result<Schema> select_tables(const Schema& schema, const TableSelection& selecti
   Schema selected = schema;
   selected.roles = std::make_shared<RoleMap>();
   selected.service_levels.clear();
+  selected.restore_claims = std::make_shared<RestoreClaims>();
   if (!selection.is_explicit()) return selected;
   if (selection.keyspace && schema.find_keyspace(*selection.keyspace) == nullptr) {
     return make_error(ErrorCode::not_found, "{} has no keyspace '{}'", schema_description,
@@ -113,7 +114,17 @@ Result<> check_schema_was_stable(const Schema& current_schema, const Schema& sel
   return {};
 }
 
-Result<std::string> format_schema_script(const Schema& schema) {
+Result<std::string> format_schema_script(Schema schema) {
+  for (auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    if (keyspace->aliases.empty()) continue;
+    KeyspaceSchema copy = *keyspace;
+    for (auto& [name, alias] : copy.aliases) {
+      TableSchema definition = *alias;
+      definition.target_tables.resize(1);
+      alias = std::make_shared<TableSchema>(std::move(definition));
+    }
+    keyspace = std::make_shared<KeyspaceSchema>(std::move(copy));
+  }
   ASSIGN_OR_RETURN(const cql::DescribeResult description,
                    cql::execute_describe({cql::DescribeStatement::Subject::schema}, {schema, {}}));
   std::string script;

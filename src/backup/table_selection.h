@@ -37,7 +37,8 @@ std::string format_table_name(const TableSchema& table);
 Result<> check_schema_was_stable(const Schema& current_schema, const Schema& selected_schema,
                                  std::string_view operation);
 
-// Returns the statements that create the objects of `schema`.
-Result<std::string> format_schema_script(const Schema& schema);
+// Returns the statements that create the objects of `schema`. An alias gets only its read table:
+// its tables are saved at different moments, so a switch between them would lose writes.
+Result<std::string> format_schema_script(Schema schema);
 
 }  // namespace widecore::backup

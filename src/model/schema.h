@@ -16,6 +16,7 @@
 #include "model/cql_type.h"
 #include "model/ids.h"
 #include "model/placement.h"
+#include "model/restore_claims.h"
 #include "model/roles.h"
 #include "model/service_levels.h"
 #include "model/timestamp_floors.h"
@@ -147,8 +148,9 @@ struct Schema {
   uint16_t feature_level = 0;
   std::shared_ptr<const TimestampFloors> timestamp_floors = std::make_shared<TimestampFloors>();
   ServiceLevelMap service_levels{};
+  std::shared_ptr<const RestoreClaims> restore_claims = std::make_shared<RestoreClaims>();
   WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id, roles, type_history,
-                  feature_level, timestamp_floors, service_levels)
+                  feature_level, timestamp_floors, service_levels, restore_claims)
 
   // Each returns nullptr if the object does not exist.
   const Role* find_role(std::string_view name) const;

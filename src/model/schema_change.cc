@@ -298,6 +298,15 @@ class SchemaEditor {
     return apply_service_level_change(schema_.service_levels, open_roles(), change);
   }
 
+  Result<void> apply_change(const RestoreClaimChange& change) {
+    if (!is_feature_enabled(schema_, Feature::restore_claims)) {
+      return make_error(ErrorCode::invalid_argument, "a restore needs an upgrade of all nodes");
+    }
+    ASSIGN_OR_RETURN(RestoreClaims claims, apply_claim_change(schema_, change));
+    schema_.restore_claims = std::make_shared<RestoreClaims>(std::move(claims));
+    return {};
+  }
+
   // Call after apply_change() has succeeded.
   Result<void> finish_change() { return keyspace_ ? refresh_aliases(*keyspace_) : Result<>(); }
 
@@ -376,6 +385,14 @@ class SchemaEditor {
         action, keyspace_->name, table_name, alias->name);
   }
 
+  // Returns the claim of a table that a restore has given, or is giving, to the ALSO WRITE clause
+  // of an alias, or nullptr.
+  const RestoreClaim* find_alias_claim(const std::string& table_name) const {
+    const auto entry = schema_.restore_claims->find(keyspace_->tables.at(table_name)->table_id);
+    if (entry == schema_.restore_claims->end()) return nullptr;
+    return entry->second.writing_alias.empty() ? nullptr : &entry->second;
+  }
+
   // Makes the replicas of the table refuse the requests that were planned with the old alias.
   void record_alias_change(const std::string& table_name, AliasRole role) {
     TableSchema table = *keyspace_->tables.at(table_name);
@@ -384,6 +401,11 @@ class SchemaEditor {
     if (role == AliasRole::added) table.max_missed_timestamp = kUnmeasuredTimestamp;
     if (role == AliasRole::removed && table.max_missed_timestamp == kUnmeasuredTimestamp) {
       table.max_missed_timestamp = kMissingTimestamp;
+    }
+    if (role != AliasRole::still_written && find_alias_claim(table_name) != nullptr) {
+      auto claims = std::make_shared<RestoreClaims>(*schema_.restore_claims);
+      claims->at(table.table_id).writing_alias.clear();
+      schema_.restore_claims = std::move(claims);
     }
     store_table(std::move(table));
   }
@@ -407,6 +429,12 @@ class SchemaEditor {
     if (old_alias != nullptr) {
       RETURN_IF_ERROR(check_alias_transition(*old_alias, alias));
       old_names = old_alias->target_tables;
+      if (const RestoreClaim* claim = find_alias_claim(names[0])) {
+        return make_error(ErrorCode::invalid_argument,
+                          "alias {}.{} cannot read table {}: backup {} has saved it at other "
+                          "moments than table {}, so it may lack writes; load a new table instead",
+                          keyspace_->name, name, names[0], claim->backup_name, old_names[0]);
+      }
     }
     for (const std::string& table_name : old_names) {
       if (std::ranges::count(names, table_name) != 0) continue;
@@ -414,7 +442,10 @@ class SchemaEditor {
     }
     record_alias_change(names[0], AliasRole::read);
     for (const std::string& table_name : std::span(names).subspan(1)) {
-      const bool is_added = std::ranges::count(old_names, table_name) == 0;
+      const RestoreClaim* claim = find_alias_claim(table_name);
+      const bool is_restored = old_alias == nullptr && claim != nullptr && !claim->is_finished &&
+                               claim->writing_alias == name;
+      const bool is_added = !is_restored && std::ranges::count(old_names, table_name) == 0;
       record_alias_change(table_name, is_added ? AliasRole::added : AliasRole::still_written);
     }
     if (find_missed_timestamps(*keyspace_, alias).min == kUnmeasuredTimestamp) {

@@ -144,10 +144,11 @@ struct SetMissedTimestamp {
 };
 
 // The index is stored in the metadata log: append new alternatives at the end.
-using SchemaChange = std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable,
-                                  AlterTable, DropTable, TruncateTable, CreateType, AlterType,
-                                  DropType, RoleChange, FloorChange, SetLegacyKeyStage, CreateAlias,
-                                  AlterAlias, DropAlias, ServiceLevelChange, SetMissedTimestamp>;
+using SchemaChange =
+    std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AlterTable, DropTable,
+                 TruncateTable, CreateType, AlterType, DropType, RoleChange, FloorChange,
+                 SetLegacyKeyStage, CreateAlias, AlterAlias, DropAlias, ServiceLevelChange,
+                 SetMissedTimestamp, RestoreClaimChange>;
 
 // Whether a column of `table` has the user type, at any depth.
 bool has_user_type(const TableSchema& table, std::string_view type_name);

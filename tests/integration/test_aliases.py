@@ -215,8 +215,9 @@ def test_snapshot_of_an_alias_has_its_tables_and_its_definition(cluster: LocalCl
     for node in cluster.nodes:
         node.run_admin_command("restore", "--name", "alias", "--table", "ks.features")
     assert select_rows(session, "SELECT value FROM ks.features") == [("v2",)] * 10
-    session.execute("ALTER ALIAS ks.features FOR v1 ALSO WRITE v2")
-    assert select_rows(session, "SELECT value FROM ks.features") == [("v1",)] * 10
+    assert select_rows(session, "SELECT value FROM ks.v1") == [("v1",)] * 10
+    with pytest.raises(InvalidRequest, match="may lack writes"):
+        session.execute("ALTER ALIAS ks.features FOR v1 ALSO WRITE v2")
 
 
 @pytest.mark.parametrize("is_cluster_backup", [False, True], ids=["snapshot", "cluster_backup"])

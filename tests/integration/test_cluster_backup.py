@@ -163,8 +163,8 @@ def test_repeated_restore_adds_counters_once(cluster: LocalCluster, tmp_path: Pa
         session.execute(increment)
     run_backup_command(cluster.nodes[0], "create", location)
     session.execute("DROP TABLE totals")
-    for expected_value in (11, 12):
-        run_backup_command(cluster.nodes[1], "restore", location)
+    for expected_value, flags in ((11, []), (12, ["--allow-purged-deletions"])):
+        run_backup_command(cluster.nodes[1], "restore", location, *flags)
         session.execute(increment)
         assert select_rows(session, "SELECT value FROM totals") == [(expected_value,)]
 
@@ -199,6 +199,7 @@ def test_roles_are_restored_into_another_cluster(
     assert "superuser" in get_backup_error(node, "restore", location)
     result = run_backup_command(node, "restore", location, *flags, "--keyspace=ks")
     assert not result["has_restored_roles"]
+    target_admin.execute("TRUNCATE ks.records")
     assert run_backup_command(node, "restore", location, *flags)["has_restored_roles"]
     assert list(target_admin.execute("LIST SERVICE LEVEL loads")) == existing_level
     for query in ("LIST SERVICE LEVEL lookups", "LIST ALL ATTACHED SERVICE LEVELS"):
@@ -311,3 +312,28 @@ def test_s3_endpoint_needs_a_trusted_certificate(
         handshake = executor.submit(listener.accept)
         assert "self-signed certificate" in get_backup_error(node, "list", f"s3://{BUCKET}")
         assert isinstance(handshake.exception(), ssl.SSLError)
+
+
+def test_oversized_value_omits_only_its_partition(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    location = f"file://{tmp_path}/backups"
+    source = start_cluster(ClusterOptions(1, 1, "512M"))
+    session = source.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    tables = ("first", "second", "third")
+    for table in tables:
+        session.execute(f"CREATE TABLE {table} (k int PRIMARY KEY, v blob)")
+        for key in range(50):
+            session.execute(f"INSERT INTO {table} (k, v) VALUES ({key}, 0x00)")
+    session.execute(session.prepare("UPDATE first SET v = ? WHERE k = 0"), [bytes(5 << 20)])
+    session.execute("CREATE ALIAS current FOR third")
+    run_backup_command(source.nodes[0], "create", location)
+    target = start_cluster(ClusterOptions(1, 1, "128M"))
+    for _ in range(2):
+        assert "all was restored but" in get_backup_error(target.nodes[0], "restore", location)
+    session = target.open_session()
+    counts = [
+        select_rows(session, f"SELECT count(k) FROM ks.{name}") for name in (*tables, "current")
+    ]
+    assert counts == [[(49,)], [(50,)], [(50,)], [(50,)]]

@@ -37,7 +37,9 @@ struct BackupIdentity {
 struct BackupTotals {
   uint64_t byte_count = 0;  // Of the data objects.
   uint64_t partition_count = 0;
-  WIDECORE_FIELDS(byte_count, partition_count)
+  // Only of one restored segment. See PartitionRestorer::get_oversized_partition().
+  std::string oversized_partition{};
+  WIDECORE_FIELDS(byte_count, partition_count, oversized_partition)
 
   BackupTotals& operator+=(const BackupTotals& other) {
     byte_count += other.byte_count;

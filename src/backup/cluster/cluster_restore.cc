@@ -1,8 +1,14 @@
 #include "backup/cluster/cluster_restore.h"
 
 #include "backup/cluster/schema_restorer.h"
+#include "backup/partition_restorer.h"
+#include "backup/replica_retries.h"
+#include "backup/restore_ledger.h"
 #include "backup/restore_targets.h"
+#include "backup/snapshot_horizons.h"
 #include "base/logging.h"
+#include "cql/execution/table_emptiness.h"
+#include "model/features.h"
 #include "runtime/file.h"
 
 namespace widecore::backup {
@@ -11,6 +17,7 @@ namespace {
 constexpr Duration kCheckpointInterval = 1s;
 // A hold lasts for a day.
 constexpr Duration kHoldRenewalInterval = 1h;
+constexpr size_t kMaxClaimsPerChange = 256;
 
 // The segments that this node's last unfinished restore has written to all replicas.
 struct RestoreCheckpoint {
@@ -21,10 +28,11 @@ struct RestoreCheckpoint {
   WIDECORE_FIELDS(finished_segments)
 };
 
-// A TRUNCATE, or a change of the restored columns, makes the earlier progress void.
+// A TRUNCATE, a change of the restored columns, or a loss of all replicas of a span makes the
+// earlier progress void.
 uint64_t compute_target_hash(const Uuid& cluster_id, uint64_t backup_id,
-                             const RestoreTarget& target) {
-  return compute_hash(serialize(std::tie(cluster_id, backup_id, target.source->table_id,
+                             const RestoreTarget& target, const std::set<uint64_t>& loss_ids) {
+  return compute_hash(serialize(std::tie(cluster_id, backup_id, target.source->table_id, loss_ids,
                                          target.table->table_id, target.table->columns)));
 }
 
@@ -53,12 +61,20 @@ class ClusterRestore {
   // Changes nothing.
   Task<Result<>> check_request() {
     const auto metadata = cluster_.get_metadata();
-    creation_.result = metadata->get_schema();
+    const Schema& schema = metadata->get_schema();
+    if (!is_feature_enabled(schema, Feature::restore_claims)) {
+      co_return make_error(ErrorCode::invalid_argument,
+                           "the restore of a cluster backup needs an upgrade of all nodes");
+    }
+    examined_change_count_ = schema.change_count;
+    if (!request_.name) CO_RETURN_IF_ERROR(check_no_other_restore_is_unfinished(schema));
+    creation_.result = schema;
     if (!request_.tables.target_table) {
       CO_ASSIGN_OR_RETURN(const Schema selected,
                           select_tables(plan_.schema, request_.tables.selection, "the backup"));
       CO_ASSIGN_OR_RETURN(creation_, co_await run_on_auxiliary_thread([&] {
-                            return plan_schema_creation(selected, *metadata);
+                            return plan_schema_creation(selected, *metadata,
+                                                        !request_.tables.allows_purged_deletions);
                           }));
     }
     RestoreSummary summary;
@@ -67,8 +83,11 @@ class ClusterRestore {
         match_tables(snapshot_, creation_.result, is_same_cluster_, request_.tables, summary));
     if (request_.tables.allows_purged_deletions) co_return Result<>();
     std::erase_if(targets, [&](const auto& entry) {
-      return entry.second.table->table_id >= metadata->get_schema().next_table_id;
+      return entry.second.table->table_id >= schema.next_table_id;
     });
+    for (const auto& [source_id, target] : targets) {
+      CO_RETURN_IF_ERROR(co_await check_target_is_unused(schema, target));
+    }
     co_return co_await check_no_deletion_is_purged(context_, targets, summary.targets);
   }
 
@@ -80,6 +99,7 @@ class ClusterRestore {
       co_return make_error(ErrorCode::conflict, "table {} was dropped during the restore",
                            summary_.tables.skipped_tables[0]);
     }
+    CO_RETURN_IF_ERROR(co_await store_claims(/*is_finished=*/false));
     if (!targets_.empty()) CO_RETURN_IF_ERROR(co_await restore_segments());
     CO_RETURN_IF_ERROR(co_await apply_schema_changes(cluster_, creation_.alias_changes));
     summary_.has_restored_roles =
@@ -89,11 +109,98 @@ class ClusterRestore {
       CO_RETURN_IF_ERROR(co_await apply_schema_changes(
           cluster_, plan_role_creation(plan_.schema, cluster_.get_metadata()->get_schema())));
     }
+    if (!oversized_partition_.empty()) co_return make_oversized_value_error(oversized_partition_);
+    CO_RETURN_IF_ERROR(co_await store_claims(/*is_finished=*/true));
     std::ignore = co_await remove_file(checkpoint_path_);
     co_return Result<>();
   }
 
  private:
+  RestoreClaim make_claim(const RestoreTarget& target) const {
+    return {plan_.backup_id, summary_.backup.name, target.source->table_id};
+  }
+
+  // The latest backup may have changed since the command that the operator repeats.
+  Result<> check_no_other_restore_is_unfinished(const Schema& schema) const {
+    for (const auto& table : list_tables(schema)) {
+      const auto entry = schema.restore_claims->find(table->table_id);
+      if (entry == schema.restore_claims->end()) continue;
+      const RestoreClaim& claim = entry->second;
+      if (claim.is_finished || claim.backup_id == plan_.backup_id) continue;
+      return make_error(
+          ErrorCode::conflict,
+          "nothing was restored: the latest backup is {0}, but table {1} has an "
+          "unfinished restore of backup {2}; resume that with --name {2}, or TRUNCATE "
+          "its tables and use --name {0}",
+          summary_.backup.name, format_table_name(*table), claim.backup_name);
+    }
+    return {};
+  }
+
+  // Other data would be overwritten or deleted, or would be taken for the backup's.
+  Task<Result<>> check_target_is_unused(const Schema& schema, const RestoreTarget& target) {
+    const TableSchema& table = *target.table;
+    const auto entry = schema.restore_claims->find(table.table_id);
+    const RestoreClaim* claim = entry == schema.restore_claims->end() ? nullptr : &entry->second;
+    const bool has_same_source = claim != nullptr && claim->has_same_source(make_claim(target));
+    std::string reason;
+    if (claim != nullptr && !claim->is_finished) {
+      if (has_same_source) co_return Result<>();
+      reason = fmt::format("has an unfinished restore of other rows, from backup {}",
+                           claim->backup_name);
+    } else {
+      const BackupServices& services = context_.get_services();
+      CO_ASSIGN_OR_RETURN(const bool has_items, co_await call_replicas_with_retries([&] {
+                            return cql::check_table_has_items(
+                                cluster_, services.coordinator, table, ConsistencyLevel::all,
+                                get_monotonic_time() + kBusyRetryTimeout);
+                          }));
+      if (!has_items) co_return Result<>();
+      reason = has_same_source
+                   ? fmt::format("is in use, since an earlier restore of backup {} is complete",
+                                 claim->backup_name)
+                   : "is in use, since it has rows or deletions";
+    }
+    co_return make_error(ErrorCode::conflict,
+                         "nothing was restored: table {} {}; TRUNCATE it first, restore --into a "
+                         "new table, or merge the backup into it with --allow-purged-deletions",
+                         format_table_name(table), reason);
+  }
+
+  Task<Result<>> store_claims(bool is_finished) {
+    for (auto entry = targets_.begin(); entry != targets_.end();) {
+      RestoreClaimChange change{.examined_change_count = examined_change_count_};
+      for (; entry != targets_.end() && change.claims.size() < kMaxClaimsPerChange; ++entry) {
+        const auto& [source_id, target] = *entry;
+        RestoreClaim& claim = change.claims[target.table->table_id] = make_claim(target);
+        claim.is_finished = is_finished;
+        if (!is_finished) claim.writing_alias = creation_.writing_aliases[source_id];
+      }
+      for (const MonotonicTime start_time = get_monotonic_time();;) {
+        const Result<> status = co_await cluster_.change_schema(change);
+        if (status) break;
+        if (status.error().code == ErrorCode::conflict ||
+            !should_retry_request(status.error(), start_time)) {
+          co_return status;
+        }
+        co_await sleep_for(kReplicaRetryDelay);
+      }
+    }
+    co_return Result<>();
+  }
+
+  // Unlike collect_loss_ids(), it fails unless all replicas answer.
+  Task<Result<LossIds>> fetch_earlier_loss_ids() {
+    LossIds loss_ids = co_await collect_loss_ids(context_);
+    CO_ASSIGN_OR_RETURN(const convergence::PurgeState state,
+                        co_await call_replicas_with_retries(
+                            [&] { return fetch_purge_state(context_, summary_.tables.targets); }));
+    for (const auto& [id, loss] : state.get_permanent_losses()) {
+      for (const TableId table_id : loss.table_ids) loss_ids[table_id].insert(id);
+    }
+    co_return loss_ids;
+  }
+
   Task<Result<>> restore_segments() {
     CO_ASSIGN_OR_RETURN(const WallSeconds min_expiry,
                         co_await hold_purging(context_, summary_.tables.targets));
@@ -107,9 +214,11 @@ class ClusterRestore {
           unseal_record<RestoreCheckpoint>(RestoreCheckpoint::kFormat, *content, checkpoint_path_)
               .value_or(RestoreCheckpoint());
     }
+    CO_ASSIGN_OR_RETURN(LossIds earlier_loss_ids, co_await fetch_earlier_loss_ids());
     SegmentScheduler scheduler(context_, request_.report_progress);
     for (const auto& [source_id, target] : targets_) {
-      const uint64_t hash = compute_target_hash(cluster_id_, plan_.backup_id, target);
+      const uint64_t hash = compute_target_hash(cluster_id_, plan_.backup_id, target,
+                                                earlier_loss_ids[target.table->table_id]);
       target_hashes_[source_id] = hash;
       const auto& finished_indexes = checkpoint_.finished_segments[hash] =
           std::move(earlier.finished_segments[hash]);
@@ -127,16 +236,26 @@ class ClusterRestore {
     if (!totals) co_return std::unexpected(totals.error());
     summary_.totals = *totals;
     CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
+    LossIds loss_ids = co_await collect_loss_ids(context_);
     for (const auto& table : summary_.tables.targets) {
       CO_RETURN_IF_ERROR(
           check_table_is_unchanged(cluster_.get_metadata()->get_schema(), *table, "the restore"));
+      if (std::ranges::includes(earlier_loss_ids[table->table_id], loss_ids[table->table_id]))
+        continue;
+      co_return make_error(ErrorCode::unavailable,
+                           "a range of table {} has lost its data on all replicas",
+                           format_table_name(*table));
     }
     co_return Result<>();
   }
 
   Task<Result<>> record_segment(const SegmentId& segment, const Result<BackupTotals>& totals) {
     if (!totals) co_return std::unexpected(totals.error());
-    checkpoint_.finished_segments[target_hashes_.at(segment.table_id)].insert(segment.index);
+    if (totals->oversized_partition.empty()) {
+      checkpoint_.finished_segments[target_hashes_.at(segment.table_id)].insert(segment.index);
+    } else {
+      oversized_partition_ = totals->oversized_partition;
+    }
     const MonotonicTime now = get_monotonic_time();
     if (now >= next_checkpoint_time_) {
       next_checkpoint_time_ = kNoDeadline;
@@ -165,7 +284,9 @@ class ClusterRestore {
   const Uuid cluster_id_ = cluster_.get_metadata()->get_topology().cluster_id;
   const bool is_same_cluster_ = plan_.cluster_id == cluster_id_;
   const std::string checkpoint_path_ = context_.data_directory + "/backup_restore";
+  uint64_t examined_change_count_ = 0;
   SchemaCreation creation_;
+  std::string oversized_partition_;
   RestoreTargets targets_;
   std::map<TableId, uint64_t> target_hashes_;  // By the backup's table id.
   RestoreCheckpoint checkpoint_;
@@ -187,8 +308,8 @@ Task<Result<ClusterRestoreSummary>> restore_backup(BackupContext& context,
   if (status) co_return summary;
   co_return make_error(
       status.error().code,
-      "the restore of backup {} is incomplete: {}; repeat the command on this node "
-      "to resume it",
+      "the restore of backup {0} is incomplete: {1}; repeat the command with --name {0} to resume "
+      "it, on this node to skip the finished segments",
       summary.backup.name, status.error().message);
 }
 

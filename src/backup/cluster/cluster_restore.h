@@ -25,8 +25,9 @@ struct ClusterRestoreSummary {
 // Creates the keyspaces, types and tables that the cluster lacks, writes the partitions to all of
 // their replicas, and then creates the aliases and roles. A repetition on the same node skips the
 // finished segments. It runs on core 0 of any node that serves.
-// Errors: those of load_backup(), match_tables() and check_no_deletion_is_purged(), before any
-//         change. Those of SegmentScheduler and of the metadata log.
+// Errors: before any change, conflict: a table is in use, or has an unfinished restore of other
+//         rows; and those of load_backup(), match_tables() and check_no_deletion_is_purged().
+//         Later, those of SegmentScheduler and of the metadata log.
 Task<Result<ClusterRestoreSummary>> restore_backup(BackupContext& context,
                                                    ClusterRestoreRequest request);
 

@@ -1,23 +1,174 @@
 #include "backup/cluster/schema_restorer.h"
 
 #include "cql/ddl/schema_plan.h"
-#include "cql/parser/parser.h"
-#include "cql/system/describe.h"
+#include "model/compression_option.h"
 
 namespace widecore::backup {
 namespace {
 
-bool has_object(const Schema& schema, const cql::SchemaStatement& statement) {
-  const QualifiedName target = cql::get_statement_target(statement, {});
-  const KeyspaceSchema* keyspace = schema.find_keyspace(target.keyspace);
-  if (keyspace == nullptr || target.name.empty()) return keyspace != nullptr;
-  if (std::holds_alternative<CreateType>(statement.change)) {
-    return keyspace->user_types.contains(target.name);
+// A table or a type can have grown beyond the size of one schema change.
+constexpr size_t kMaxStepBytes = 64_KiB;
+
+using Definitions = std::vector<ColumnDefinition>;
+
+// Returns `type` with only the names of its user types, as a statement has it.
+CqlType make_unresolved_type(const CqlType& type) {
+  if (type.kind == TypeKind::user_type) {
+    return {.kind = type.kind, .is_frozen = type.is_frozen, .name = type.name};
   }
-  const auto& objects =
-      std::holds_alternative<CreateAlias>(statement.change) ? keyspace->aliases : keyspace->tables;
-  return objects.contains(target.name);
+  CqlType unresolved = type;
+  for (CqlType& parameter : unresolved.parameters) parameter = make_unresolved_type(parameter);
+  return unresolved;
 }
+
+// Returns at least one step. The first has at least `min_first_count` definitions.
+std::vector<Definitions> split_definitions(Definitions definitions, size_t min_first_count) {
+  std::vector<Definitions> steps(1);
+  size_t step_bytes = 0;
+  for (size_t index = 0; index < definitions.size(); ++index) {
+    const size_t size = serialize(definitions[index]).size();
+    if (index >= min_first_count && step_bytes + size > kMaxStepBytes) {
+      steps.emplace_back();
+      step_bytes = 0;
+    }
+    step_bytes += size;
+    steps.back().push_back(std::move(definitions[index]));
+  }
+  return steps;
+}
+
+NameMap<OptionValue> list_options(const TableOptions& options) {
+  NameMap<OptionValue> values = options.ignored_options;
+  if (find_compression_entries(options) == nullptr) values.erase(std::string(kCompressionOption));
+  values["comment"] = options.comment;
+  values["default_time_to_live"] = std::to_string(options.default_ttl_seconds);
+  values["gc_grace_seconds"] = std::to_string(options.gc_grace_seconds);
+  values["read_repair"] = std::string(options.get_read_repair_name());
+  return values;
+}
+
+class CreationPlanner {
+ public:
+  CreationPlanner(const Schema& schema, const NameMap<uint32_t>& node_counts)
+      : creation_{.result = schema}, node_counts_(node_counts) {}
+
+  Result<> add_keyspace(const KeyspaceSchema& keyspace) {
+    if (creation_.result.find_keyspace(keyspace.name) == nullptr) {
+      RETURN_IF_ERROR(add_statement(
+          "keyspace", {.change = CreateKeyspace{keyspace.name},
+                       .keyspace_options = {{"replication", cql::format_replication_option(
+                                                                keyspace.replication)}}}));
+    }
+    for (const auto& [name, type] : keyspace.user_types) {
+      RETURN_IF_ERROR(add_user_types(keyspace, type));
+    }
+    for (const auto& [name, table] : keyspace.tables) {
+      if (name == kBatchLogTableName || creation_.result.find_table(keyspace.name, name)) continue;
+      RETURN_IF_ERROR(add_table(*table));
+    }
+    return {};
+  }
+
+  // It only validates the aliases against SchemaCreation::result.
+  Result<> add_aliases(const KeyspaceSchema& keyspace, bool keeps_earlier_tables) {
+    const Schema schema = creation_.result;
+    for (const auto& [name, alias] : keyspace.aliases) {
+      if (creation_.result.find_keyspace(keyspace.name)->aliases.contains(name)) continue;
+      RETURN_IF_ERROR(add_alias(keyspace, *alias, keeps_earlier_tables));
+    }
+    creation_.result = schema;
+    return {};
+  }
+
+  SchemaCreation take_creation() { return std::move(creation_); }
+
+ private:
+  // Adds the missing user types in `type`, each after those that it uses.
+  Result<> add_user_types(const KeyspaceSchema& keyspace, const CqlType& type) {
+    const bool is_user_type = type.kind == TypeKind::user_type;
+    if (is_user_type &&
+        creation_.result.find_keyspace(keyspace.name)->user_types.contains(type.name)) {
+      return {};
+    }
+    for (const CqlType& nested : type.parameters) RETURN_IF_ERROR(add_user_types(keyspace, nested));
+    if (!is_user_type) return {};
+    const CqlType& definition = keyspace.user_types.at(type.name);
+    Definitions fields;
+    for (size_t index = 0; index < definition.parameters.size(); ++index) {
+      fields.push_back(
+          {definition.field_names[index], make_unresolved_type(definition.parameters[index])});
+    }
+    const QualifiedName target{keyspace.name, type.name};
+    const std::vector<Definitions> steps = split_definitions(std::move(fields), 1);
+    RETURN_IF_ERROR(add_statement("type", {CreateType{target, steps[0]}}));
+    for (const Definitions& step : std::span(steps).subspan(1)) {
+      RETURN_IF_ERROR(add_statement("type", {AlterType{.target = target, .added_fields = step}}));
+    }
+    return {};
+  }
+
+  Result<> add_table(const TableSchema& table) {
+    const QualifiedName target{table.keyspace, table.name};
+    CreateTable change{.target = target, .options = list_options(table.options)};
+    Definitions columns;
+    for (const ColumnSchema& column : table.columns) {
+      columns.push_back({column.name, make_unresolved_type(column.type),
+                         column.kind == ColumnKind::static_column});
+      if (column.kind == ColumnKind::partition_key) change.partition_key.push_back(column.name);
+      if (column.kind != ColumnKind::clustering) continue;
+      change.clustering_key.push_back(column.name);
+      change.clustering_order.push_back({column.name, column.is_descending});
+    }
+    // The first column outside the key decides whether the table has counters.
+    const std::vector<Definitions> steps = split_definitions(
+        std::move(columns), table.partition_key_count + table.clustering_count + 1);
+    change.columns = steps[0];
+    RETURN_IF_ERROR(add_statement("table", {std::move(change)}));
+    for (const Definitions& step : std::span(steps).subspan(1)) {
+      RETURN_IF_ERROR(
+          add_statement("table", {AlterTable{.target = target, .added_columns = step}}));
+    }
+    return {};
+  }
+
+  // The tables were saved at different moments, so the alias can never switch between them. Only
+  // one that has missed fewer writes than the read table is still of use: it orders late writes.
+  Result<> add_alias(const KeyspaceSchema& keyspace, const TableSchema& alias,
+                     bool keeps_earlier_tables) {
+    const TableSchema& read_table = *keyspace.tables.at(alias.target_tables[0]);
+    CreateAlias change{{keyspace.name, alias.name}, {{.name = read_table.name}}};
+    for (const std::string& name : std::span(alias.target_tables).subspan(1)) {
+      const TableSchema& table = *keyspace.tables.at(name);
+      if (keeps_earlier_tables && table.max_missed_timestamp < read_table.max_missed_timestamp) {
+        change.tables.push_back({.name = name});
+        creation_.writing_aliases[table.table_id] = alias.name;
+      }
+    }
+    return add_statement("alias", {std::move(change)});
+  }
+
+  Result<> add_statement(std::string_view kind, const cql::SchemaStatement& statement) {
+    const auto add_change = [&]() -> Result<> {
+      ASSIGN_OR_RETURN(cql::SchemaPlan plan,
+                       cql::plan_schema_statement(statement, {}, node_counts_, creation_.result));
+      ASSIGN_OR_RETURN(creation_.result, apply_schema_change(creation_.result, plan.change));
+      const bool is_alias = std::holds_alternative<CreateAlias>(plan.change);
+      (is_alias ? creation_.alias_changes : creation_.changes).push_back(std::move(plan.change));
+      return {};
+    };
+    const Result<> status = add_change();
+    if (status) return {};
+    const QualifiedName target = cql::get_statement_target(statement, {});
+    return make_error(ErrorCode::invalid_argument,
+                      "cannot create {} {}: {}; create it first with another definition, or select "
+                      "other tables",
+                      kind, target.name.empty() ? target.keyspace : target.name,
+                      status.error().message);
+  }
+
+  SchemaCreation creation_;
+  const NameMap<uint32_t>& node_counts_;
+};
 
 // A restore writes to all replicas, which is impossible with fewer nodes.
 Result<> check_node_counts(const KeyspaceSchema& keyspace, const NameMap<uint32_t>& node_counts) {
@@ -38,34 +189,18 @@ Result<> check_node_counts(const KeyspaceSchema& keyspace, const NameMap<uint32_
 }  // namespace
 
 Result<SchemaCreation> plan_schema_creation(const Schema& saved_schema,
-                                            const cluster::ClusterMetadata& metadata) {
+                                            const cluster::ClusterMetadata& metadata,
+                                            bool are_targets_unused) {
   NameMap<uint32_t> node_counts;
   for (const cluster::NodeInfo& node : metadata.get_nodes()) {
     if (node.is_in_next_ring()) ++node_counts[node.datacenter];
   }
-  SchemaCreation creation{.result = metadata.get_schema()};
-  ASSIGN_OR_RETURN(
-      const cql::DescribeResult description,
-      cql::execute_describe({cql::DescribeStatement::Subject::schema}, {saved_schema, {}}));
-  for (const std::vector<std::string>& row : description.rows) {
-    const auto add_change = [&]() -> Result<> {
-      ASSIGN_OR_RETURN(const cql::ParsedStatement parsed, cql::parse_statement(row.back()));
-      const auto& statement = std::get<cql::SchemaStatement>(parsed.statement);
-      if (has_object(creation.result, statement)) return {};
-      ASSIGN_OR_RETURN(cql::SchemaPlan plan,
-                       cql::plan_schema_statement(statement, {}, node_counts, creation.result));
-      ASSIGN_OR_RETURN(creation.result, apply_schema_change(creation.result, plan.change));
-      const bool is_alias = std::holds_alternative<CreateAlias>(plan.change);
-      (is_alias ? creation.alias_changes : creation.changes).push_back(std::move(plan.change));
-      return {};
-    };
-    if (const Result<> status = add_change(); !status) {
-      return make_error(ErrorCode::invalid_argument,
-                        "cannot create {} {}: {}; create it first with another definition, or "
-                        "select other tables",
-                        row[1], row[2], status.error().message);
-    }
+  CreationPlanner planner(metadata.get_schema(), node_counts);
+  for (const auto& [name, keyspace] : saved_schema.keyspaces) {
+    RETURN_IF_ERROR(planner.add_keyspace(*keyspace));
+    RETURN_IF_ERROR(planner.add_aliases(*keyspace, are_targets_unused));
   }
+  SchemaCreation creation = planner.take_creation();
   for (const auto& [name, keyspace] : saved_schema.keyspaces) {
     if (keyspace->tables.empty()) continue;
     RETURN_IF_ERROR(check_node_counts(*creation.result.find_keyspace(name), node_counts));

@@ -8,12 +8,16 @@ namespace widecore::backup {
 struct SchemaCreation {
   std::vector<SchemaChange> changes;        // Keyspaces, types and tables.
   std::vector<SchemaChange> alias_changes;  // They follow the data.
-  Schema result;                            // The cluster's schema after all of them.
+  Schema result;                            // The cluster's schema after `changes`.
+  // RestoreClaim::writing_alias, by the id of the saved table.
+  std::map<TableId, std::string> writing_aliases;
 };
 
+// Unless `are_targets_unused`, each alias gets only its read table.
 // Errors: invalid_argument, invalid_configuration: an object cannot be created.
 Result<SchemaCreation> plan_schema_creation(const Schema& saved_schema,
-                                            const cluster::ClusterMetadata& metadata);
+                                            const cluster::ClusterMetadata& metadata,
+                                            bool are_targets_unused);
 
 // Returns the changes that create the service levels and roles of `saved_schema` that `schema`
 // lacks, with the roles' grants on the objects of `schema`. A role that has the saved password hash

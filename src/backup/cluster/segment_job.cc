@@ -65,8 +65,9 @@ Task<Result<>> restore_parts(SegmentReader& reader, const TableSchema& table,
   }
 }
 
-Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader,
-                               const SegmentJob& job) {
+// Sets BackupTotals::oversized_partition of `totals`.
+Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader, const SegmentJob& job,
+                               BackupTotals& totals) {
   // The sender has refused a missing column, unless its operator has allowed that.
   CO_ASSIGN_OR_RETURN(const PartitionConverter converter,
                       PartitionConverter::create(*job.source, *job.target, job.is_same_table,
@@ -74,6 +75,7 @@ Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader,
   PartitionRestorer restorer(context, job.min_expiry);
   const Result<> read_status = co_await restore_parts(reader, *job.target, converter, restorer);
   const Result<> write_status = co_await restorer.wait_for_writes();
+  totals.oversized_partition = restorer.get_oversized_partition();
   // A changed table also makes writes fail, with a less specific error.
   CO_RETURN_IF_ERROR(check_table_is_unchanged(
       context.get_services().cluster.get_metadata()->get_schema(), *job.target, "the restore"));
@@ -97,12 +99,13 @@ Task<Result<BackupTotals>> read_segment(BackupContext& context, BackupLocation& 
   }
   CO_RETURN_IF_ERROR(check_index(location, job, *index));
   SegmentReader reader(location, job.backup_name, *index);
-  const Result<> status =
-      co_await (job.kind == SegmentJob::Kind::restore ? restore_segment(context, reader, job)
-                                                      : verify_segment(reader));
+  BackupTotals totals = index->get_totals();
+  const Result<> status = co_await (job.kind == SegmentJob::Kind::restore
+                                        ? restore_segment(context, reader, job, totals)
+                                        : verify_segment(reader));
   co_await reader.wait_for_transfer();
   if (!status) co_return std::unexpected(status.error());
-  co_return index->get_totals();
+  co_return totals;
 }
 
 Task<Result<BackupTotals>> run_job_on_core(BackupContext& context, const SegmentJob& job) {

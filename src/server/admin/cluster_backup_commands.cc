@@ -196,16 +196,17 @@ AdminCommand make_backup_restore_command() {
   return {
       .name = "backup-restore",
       .description = "Create the missing tables of a backup, and write its rows to this cluster",
-      .parameters = {get_location_parameter(),
-                     get_name_parameter(),
-                     get_keyspace_parameter(),
-                     get_table_parameter(),
-                     {"into", "Write the only selected table to this existing one: KEYSPACE.TABLE"},
-                     {"roles", "Restore the roles also into their own cluster, or with a selection",
-                      kFlag},
-                     {"skip_missing_columns", "Omit the columns that the target lacks", kFlag},
-                     {"allow_purged_deletions",
-                      "Restore even if rows whose deletions have been purged may return", kFlag}},
+      .parameters =
+          {get_location_parameter(),
+           get_name_parameter(),
+           get_keyspace_parameter(),
+           get_table_parameter(),
+           {"into", "Write the only selected table to this existing one: KEYSPACE.TABLE"},
+           {"roles", "Restore the roles also into their own cluster, or with a selection", kFlag},
+           {"skip_missing_columns", "Omit the columns that the target lacks", kFlag},
+           {"allow_purged_deletions",
+            "Merge into tables that are in use. Newer writes win, and deleted rows may return",
+            kFlag}},
       .execute = execute_restore,
       .format_result = format_restore};
 }
