@@ -17,18 +17,36 @@ std::unexpected<Error> make_alias_error(const TableSchema& alias,
                     fmt::format(format, std::forward<Args>(args)...));
 }
 
-bool have_equal_definitions(const ColumnSchema& left, const ColumnSchema& right) {
-  return std::tie(left.name, left.type, left.kind, left.key_index, left.is_descending) ==
-         std::tie(right.name, right.type, right.kind, right.key_index, right.is_descending);
+// Whether `type` is `old_type`, except for fields that it appends to user types.
+bool is_type_extension(const CqlType& old_type, const CqlType& type) {
+  if (old_type == type) return true;
+  if (type.parameters.size() < old_type.parameters.size() ||
+      (type.parameters.size() > old_type.parameters.size() && type.kind != TypeKind::user_type) ||
+      std::ranges::mismatch(old_type.parameters, type.parameters, is_type_extension).in1 !=
+          old_type.parameters.end()) {
+    return false;
+  }
+  CqlType truncated_type = type;
+  truncated_type.parameters = old_type.parameters;
+  truncated_type.field_names.resize(old_type.field_names.size());
+  return truncated_type == old_type;
 }
 
-// Returns the column of `table` that differs from `column` at most in its id, or nullptr.
+// Whether `column` accepts the values of `old_column`, which may be from before an ALTER TYPE.
+bool is_column_extension(const ColumnSchema& old_column, const ColumnSchema& column) {
+  return std::tie(old_column.name, old_column.kind, old_column.key_index,
+                  old_column.is_descending) ==
+             std::tie(column.name, column.kind, column.key_index, column.is_descending) &&
+         is_type_extension(old_column.type, column.type);
+}
+
+// Returns the column of `table` for which is_column_extension() holds, or nullptr.
 const ColumnSchema* find_equal_column(const TableSchema& table, const ColumnSchema& column) {
   const auto get_order = [](const ColumnSchema& item) {
     return std::tie(item.kind, item.key_index, item.name);
   };
   const auto match = std::ranges::lower_bound(table.columns, get_order(column), {}, get_order);
-  return match != table.columns.end() && have_equal_definitions(*match, column) ? &*match : nullptr;
+  return match != table.columns.end() && is_column_extension(column, *match) ? &*match : nullptr;
 }
 
 Result<const TableSchema*> find_target_table(const KeyspaceSchema& keyspace,
@@ -63,13 +81,21 @@ Result<const TableSchema*> find_target_table(const KeyspaceSchema& keyspace,
 
 Result<> check_written_table(const TableSchema& alias, const TableSchema& read_table,
                              const TableSchema& table) {
-  if (!have_equal_primary_keys(read_table, table)) {
+  if (!is_primary_key_extension(read_table, table)) {
     return make_alias_error(alias,
                             "tables {} and {} must have the same primary key and clustering order",
                             read_table.name, table.name);
   }
   for (const ColumnSchema& column : read_table.columns) {
-    if (find_equal_column(table, column) != nullptr) continue;
+    const ColumnSchema* other_column = find_equal_column(table, column);
+    if (other_column != nullptr && table.outdated_column_ids.contains(other_column->id)) {
+      return make_alias_error(alias,
+                              "table {0} still has the values of the column {1} that was dropped "
+                              "from the read table; first drop the column from {0} and add it "
+                              "there again",
+                              table.name, column.name);
+    }
+    if (other_column != nullptr) continue;
     return make_alias_error(alias,
                             "table {} must have the column {} {}{} of the read table {}; add a "
                             "column to the read table last, and drop it there first",
@@ -117,7 +143,7 @@ Result<> check_alias_transition(const TableSchema& old_alias, const TableSchema&
   if (std::ranges::count(old_alias.target_tables, new_table) == 0) {
     return make_alias_error(
         old_alias,
-        "table {0} is not being written, so it may lack writes; first run ALTER "
+        "table {0} is not being written, so it may lack writes; first TRUNCATE it, then run ALTER "
         "ALIAS {2} FOR {1} ALSO WRITE {0}, and then load {0}",
         new_table, old_table, old_alias.name);
   }
@@ -203,11 +229,11 @@ ConvertedPartition convert_column_ids(const TableSchema& source, const TableSche
   return {std::move(converted), has_all_columns};
 }
 
-bool have_equal_primary_keys(const TableSchema& left, const TableSchema& right) {
-  return std::ranges::equal(left.get_partition_key_columns(), right.get_partition_key_columns(),
-                            have_equal_definitions) &&
-         std::ranges::equal(left.get_clustering_columns(), right.get_clustering_columns(),
-                            have_equal_definitions);
+bool is_primary_key_extension(const TableSchema& source, const TableSchema& target) {
+  return std::ranges::equal(source.get_partition_key_columns(), target.get_partition_key_columns(),
+                            is_column_extension) &&
+         std::ranges::equal(source.get_clustering_columns(), target.get_clustering_columns(),
+                            is_column_extension);
 }
 
 }  // namespace widecore

@@ -46,10 +46,12 @@ struct ConvertedPartition {
   bool has_all_columns = true;
 };
 // Returns `partition` of `source` with the column ids of `target`. It omits the columns that
-// `target` does not have with the same name and type. The primary keys must be equal.
+// `target` does not have with the same name and type, which may have more fields. Requires
+// is_primary_key_extension().
 ConvertedPartition convert_column_ids(const TableSchema& source, const TableSchema& target,
                                       Bytes partition);
-// Whether the primary key columns differ at most in their ids.
-bool have_equal_primary_keys(const TableSchema& left, const TableSchema& right);
+// Whether the primary key columns differ at most in their ids, and in fields that `target` appends
+// to user types. Within one schema, that means equal keys.
+bool is_primary_key_extension(const TableSchema& source, const TableSchema& target);
 
 }  // namespace widecore

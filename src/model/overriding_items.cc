@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "model/list_assignment.h"
-#include "model/merge.h"
 #include "model/omitted_cells.h"
 #include "model/partition_transform.h"
+#include "model/partition_writer.h"
 #include "model/read_command.h"
 
 namespace widecore {
@@ -21,13 +21,14 @@ class CellScope {
     for (Cell cell; written.read_next(cell);) paths_.emplace(cell.column_id, cell.path);
     for (Cell cell; stored.read_next(cell);) {
       if (!cell.path.empty() || cell.liveness.timestamp < min_timestamp) continue;
-      const auto path = paths_.lower_bound({cell.column_id, {}});
-      if (path != paths_.end() && path->first == cell.column_id) {
-        paths_.emplace(cell.column_id, Bytes());
-      }
+      if (overlaps_column(cell.column_id)) paths_.emplace(cell.column_id, Bytes());
     }
   }
 
+  bool overlaps_column(ColumnId id) const {
+    const auto path = paths_.lower_bound({id, {}});
+    return path != paths_.end() && path->first == id;
+  }
   bool contains_cell(const Cell& cell) const {
     return paths_.contains({cell.column_id, {}}) || paths_.contains({cell.column_id, cell.path});
   }
@@ -74,17 +75,18 @@ Liveness lower_timestamp(Liveness liveness, Timestamp max_overridden_timestamp, 
 class ItemSelector {
  public:
   ItemSelector(PartitionView write, TimestampRange timestamps, PartitionView stored,
-               WallSeconds now)
+               CopyTimes times)
       : write_(write),
         stored_(stored),
         min_timestamp_(timestamps.min),
         max_overridden_timestamp_(std::max(timestamps.max, stored.header.tombstone.timestamp)),
-        now_(now) {}
+        times_(times) {}
 
   bool has_placeholder() const { return has_placeholder_; }
 
   Tombstone select_tombstone(Tombstone tombstone) const {
-    return tombstone.timestamp >= min_timestamp_ ? renew_tombstone(tombstone, now_) : Tombstone();
+    return tombstone.timestamp >= min_timestamp_ ? renew_tombstone(tombstone, times_.now)
+                                                 : Tombstone();
   }
 
   ByteBuffer select_items() {
@@ -124,7 +126,8 @@ class ItemSelector {
         (is_row_deleted || written_row.marker) && row.marker.timestamp >= min_timestamp_;
     const Timestamp row_timestamp =
         std::max({max_overridden_timestamp_, row_tombstone.timestamp, range_tombstone.timestamp});
-    const Liveness marker = lower_timestamp(raise_expiry(row.marker, now_), row_timestamp, now_);
+    const Liveness marker = lower_timestamp(raise_expiry(row.marker, times_.min_expiry),
+                                            row_timestamp, times_.min_expiry);
     writer.append_row(
         entry.get_position(), has_marker ? marker : Liveness(),
         select_cells(written_row.get_cells(), row.get_cells(), is_row_deleted, row_timestamp),
@@ -141,15 +144,16 @@ class ItemSelector {
     for (Cell cell; stored.read_next(cell);) {
       if (cell.liveness.timestamp < min_timestamp_) continue;
       // A placeholder stands for all elements of its column.
-      has_placeholder_ |= is_placeholder(cell);
+      has_placeholder_ |=
+          is_placeholder(cell) && (is_row_deleted || scope.overlaps_column(cell.column_id));
       if (!is_row_deleted && !scope.contains_cell(cell)) continue;
-      renew_cell(cell, now_, now_);
+      renew_cell(cell, times_.now, times_.min_expiry);
       if (!cells_.empty() && cells_.back().column_id != cell.column_id) {
         column_timestamp = row_timestamp;
       }
       // A column tombstone or an assignment marker precedes the cells that it can cover.
       if (!cell.is_deleted) {
-        cell.liveness = lower_timestamp(cell.liveness, column_timestamp, now_);
+        cell.liveness = lower_timestamp(cell.liveness, column_timestamp, times_.min_expiry);
       } else if (cell.path.empty() || is_assignment_marker(cell)) {
         column_timestamp = std::max(column_timestamp, cell.liveness.timestamp);
       }
@@ -162,7 +166,7 @@ class ItemSelector {
   const PartitionView stored_;
   const Timestamp min_timestamp_;
   const Timestamp max_overridden_timestamp_;  // Of the write and the stored partition tombstone.
-  const WallSeconds now_;
+  const CopyTimes times_;
   std::vector<Cell> cells_;
   bool has_placeholder_ = false;
 };
@@ -188,18 +192,37 @@ ByteBuffer encode_written_ranges(Bytes write) {
 }
 
 Result<ByteBuffer> select_overriding_items(Bytes write, TimestampRange timestamps, Bytes stored,
-                                           WallSeconds now) {
-  ItemSelector selector(parse_partition(write), timestamps, parse_partition(stored), now);
+                                           CopyTimes times) {
+  ItemSelector selector(parse_partition(write), timestamps, parse_partition(stored), times);
   ByteBuffer items = selector.select_items();
   if (selector.has_placeholder()) {
     return make_error(ErrorCode::invalid_argument, "a written row is too large to be read");
   }
-  const Tombstone tombstone = selector.select_tombstone(parse_partition(stored).header.tombstone);
-  if (!tombstone) return items;
-  const ByteBuffer tombstones = narrow_tombstone(tombstone, parse_partition(write));
-  ByteBuffer merged;
-  merge_partitions(std::array{items.view(), tombstones.view()}, merged);
-  return merged;
+  return items;
+}
+
+ByteBuffer select_overriding_tombstone(Bytes write, Timestamp min_timestamp, Bytes stored,
+                                       WallSeconds now) {
+  const Tombstone tombstone = parse_partition(stored).header.tombstone;
+  if (tombstone && tombstone.timestamp >= min_timestamp) {
+    return narrow_tombstone(renew_tombstone(tombstone, now), parse_partition(write));
+  }
+  ByteBuffer empty_partition;
+  append_header(empty_partition);
+  return empty_partition;
+}
+
+ByteBuffer select_items_in_range(Bytes partition, TimestampRange timestamps) {
+  const auto is_selected = [&](Timestamp timestamp) {
+    return timestamp >= timestamps.min && timestamp <= timestamps.max;
+  };
+  return transform_partition(
+      parse_partition(partition),
+      {[&](Cell& cell) { return is_selected(cell.liveness.timestamp); },
+       [&](Tombstone tombstone) {
+         return is_selected(tombstone.timestamp) ? tombstone : Tombstone();
+       },
+       [&](Liveness marker) { return is_selected(marker.timestamp) ? marker : Liveness(); }});
 }
 
 }  // namespace widecore

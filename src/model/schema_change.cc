@@ -142,6 +142,7 @@ class SchemaEditor {
     RETURN_IF_ERROR(check_option_support(change.options));
     ASSIGN_OR_RETURN(table, alter_table(*keyspace_, std::move(table), change));
     store_table(std::move(table));
+    mark_outdated_columns(change);
     return {};
   }
 
@@ -393,12 +394,33 @@ class SchemaEditor {
     return entry->second.writing_alias.empty() ? nullptr : &entry->second;
   }
 
+  // Call after `change` is stored, and before the aliases are refreshed.
+  void mark_outdated_columns(const AlterTable& change) {
+    const TableSchema* alias = find_alias_of_table(*keyspace_, change.target.name);
+    if (change.dropped_columns.empty() || alias == nullptr ||
+        alias->target_tables[0] != change.target.name ||
+        !is_feature_enabled(schema_, Feature::outdated_alias_columns)) {
+      return;
+    }
+    for (const std::string& name : std::span(alias->target_tables).subspan(1)) {
+      const auto& old_table = keyspace_->tables.at(name);
+      TableSchema table = *old_table;
+      for (const std::string& column_name : change.dropped_columns) {
+        if (alias->find_column(column_name) == nullptr) continue;
+        table.outdated_column_ids.insert(table.find_column(column_name)->id);
+      }
+      if (table.outdated_column_ids != old_table->outdated_column_ids)
+        store_table(std::move(table));
+    }
+  }
+
   // Makes the replicas of the table refuse the requests that were planned with the old alias.
   void record_alias_change(const std::string& table_name, AliasRole role) {
     TableSchema table = *keyspace_->tables.at(table_name);
     table.alias_change_count = schema_.change_count;
     if (role != AliasRole::still_written) table.is_loading = role == AliasRole::added;
     if (role == AliasRole::added) table.max_missed_timestamp = kUnmeasuredTimestamp;
+    if (role == AliasRole::removed) table.outdated_column_ids.clear();
     if (role == AliasRole::removed && table.max_missed_timestamp == kUnmeasuredTimestamp) {
       table.max_missed_timestamp = kMissingTimestamp;
     }

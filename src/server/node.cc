@@ -20,6 +20,7 @@
 #include "convergence/streaming/stream_source.h"
 #include "convergence/topology/topology_service.h"
 #include "cql/execution/batch_log.h"
+#include "cql/execution/live_rows.h"
 #include "cql/query_processor.h"
 #include "protocol/handshake.h"
 #include "replication/catch_up/catch_up_service.h"
@@ -324,6 +325,7 @@ Task<Result<>> Node::start() {
   register_top_partitions_handler(*this);
   co_await start_alias_switch_service(*this);
   start_missed_timestamp_service(*this);
+  cql::register_live_row_handler(*get_services().cluster, *get_services().coordinator);
   CO_RETURN_IF_ERROR(co_await start_serving_clients());
   repair_scheduler_->start_schedule();
   purge_scheduler_ = std::make_unique<convergence::PurgeScheduler>(

@@ -27,6 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--directory", type=Path, required=True, help="a new one, for the logs")
     add("--nodes", type=int, default=3, choices=range(3, 9))
+    add("--datacenters", type=int, default=1, choices=(1, 2), help="each needs three nodes")
     add("--cores-per-node", type=int, default=1)
     add("--duration", type=int, default=180, help="of the faults, in seconds")
     add("--faults", nargs="+", choices=sorted(set(FAULT_NAMES)), default=FAULT_NAMES)
@@ -66,7 +67,9 @@ def run_campaign(arguments: argparse.Namespace) -> int:
     gc.disable()  # Collections would pause the clients for seconds, as the history grows.
     enter_private_namespaces()
     settings = dict(setting.split("=", 1) for setting in arguments.set)
-    options = ClusterOptions(arguments.nodes, arguments.cores_per_node, "128M", settings)
+    options = ClusterOptions(
+        arguments.nodes, arguments.cores_per_node, "128M", settings, arguments.datacenters
+    )
     with run_cluster(arguments.directory.resolve(), options) as cluster:
         campaign = Campaign(cluster, arguments.table_options)
         if arguments.downgrade_quorum:

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from feature_campaign.recording import Request, format_keys
-from feature_campaign.registers import KEY_COUNT
+from feature_campaign.registers import ALIAS_WRITE_LEVELS, KEY_COUNT
 
 KEYS = range(KEY_COUNT, KEY_COUNT + 64)
 
@@ -17,8 +17,8 @@ class LoggedBatchWorkload:
     # The rows accumulate, and each refresh copies them.
     write_fraction = 0.1
 
-    def __init__(self, table: str) -> None:
-        self.table = table
+    def __init__(self, table: str, read_level: str = "QUORUM") -> None:
+        self.table, self._read_level = table, read_level
         self.reads: list[Request] = []
         self.batches: dict[int, Request] = {}
         self._items = itertools.count()
@@ -28,12 +28,13 @@ class LoggedBatchWorkload:
         # The short timeouts interrupt batches at each of their steps.
         update = f"UPDATE {self.table} USING TIMEOUT {random.choice([1, 2, 4, 10, 2000])}ms"
         parts = (f"{update} SET value = 1 WHERE key = {key} AND item = {item};" for key in keys)
-        self.batches[item] = Request(f"BEGIN BATCH {' '.join(parts)} APPLY BATCH", keys=keys)
+        text = f"BEGIN BATCH {' '.join(parts)} APPLY BATCH"
+        self.batches[item] = Request(text, random.choice(ALIAS_WRITE_LEVELS), keys)
         return self.batches[item]
 
     def draw_read(self) -> Request:
         item, batch = random.choice(list(self.batches.items())[-200:] or [(0, Request(keys=KEYS))])
-        read = self._make_read(list(batch.keys), "QUORUM")
+        read = self._make_read(list(batch.keys), self._read_level)
         read.text += f" AND item = {item}"
         return read
 

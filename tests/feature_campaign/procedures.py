@@ -65,7 +65,7 @@ class Refresher:
             self._create_table(new)
             self._alter_alias(old, new)
             select = f"SELECT key, item, value FROM refresh.version{old}"
-            rows = repeat_statement(self._cluster, select).rows
+            rows = repeat_request(self._cluster, Request(select, "LOCAL_QUORUM")).rows
             stop_event.wait(random.choice([0, 2]))
             self._load_table(new, [row for row in rows if row[0] != VERSION_KEY], load_timestamp)
             if random.random() < 0.5:

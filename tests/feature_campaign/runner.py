@@ -40,14 +40,18 @@ class Campaign:
         # By table, "read" or "write", and outcome.
         self.request_counts: Counter[tuple[str, str, Outcome]] = Counter()
         self.backups: list[Backup] = []
-        self.alias = registers.RegisterWorkload("refresh.current", MAX_BACKDATING_S, is_alias=True)
+        # It finds the alias's writes at local levels.
+        read_level = "QUORUM" if cluster.options.datacenter_count == 1 else "EACH_QUORUM"
+        self.alias = registers.RegisterWorkload(
+            "refresh.current", MAX_BACKDATING_S, is_alias=True, read_level=read_level
+        )
         self._cluster, self._stop_event = cluster, threading.Event()
         self._saved_workloads: list[Workload] = [
             registers.RegisterWorkload("saved.plain", MAX_BACKDATING_S),
             counter_batches.CounterWorkload("saved.counters"),
             counter_batches.WideCounterWorkload("saved.wide"),
         ]
-        self.batches = LoggedBatchWorkload(self.alias.table)
+        self.batches = LoggedBatchWorkload(self.alias.table, read_level)
         self.workloads: list[Workload] = [self.alias, self.batches, *self._saved_workloads]
         (cluster.directory / "backups").mkdir()
         replication = "{'class': 'NetworkTopologyStrategy', 'replication_factor': 3}"

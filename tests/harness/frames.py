@@ -9,7 +9,14 @@ from enum import IntEnum
 from typing import Self
 
 CQL_PORT = 9042
-CONSISTENCY_CODES = {"ONE": 1, "QUORUM": 4, "ALL": 5, "LOCAL_QUORUM": 6}
+CONSISTENCY_CODES = {
+    "ONE": 1,
+    "QUORUM": 4,
+    "ALL": 5,
+    "LOCAL_QUORUM": 6,
+    "EACH_QUORUM": 7,
+    "LOCAL_ONE": 10,
+}
 VALUES_FLAG = 0x01
 PAGE_SIZE_FLAG = 0x04
 PAGING_STATE_FLAG = 0x08

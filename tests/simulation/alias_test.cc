@@ -32,10 +32,12 @@ class AliasTest : public testing::Test, protected ClusterFixture {
     for (const std::string_view table : {"v1", "v2"}) {
       ASSERT_OK(
           execute_query(1, fmt::format("CREATE TABLE ks.{} (k int PRIMARY KEY, v text)", table)));
-      ASSERT_OK(execute_query(1, fmt::format("INSERT INTO ks.{0} (k, v) VALUES (0, '{0}')", table),
-                              ConsistencyLevel::all));
     }
+    load_table("v1");
     ASSERT_OK(execute_query(1, "CREATE ALIAS ks.a FOR v1"));
+  }
+  void load_table(std::string_view table) {
+    ASSERT_OK(execute_query(1, fmt::format("INSERT INTO ks.{0} (k, v) VALUES (0, '{0}')", table)));
   }
 
   Task<DirectReply> send_query(size_t node, std::string_view text, ConsistencyLevel consistency,
@@ -92,6 +94,7 @@ INSTANTIATE_TEST_SUITE_P(Restrictions, AliasReadTest,
 TEST_P(AliasReadTest, StaleCoordinatorReadsTheNewTable) {
   const std::string select = fmt::format("SELECT v FROM ks.a {}", GetParam());
   ASSERT_OK(execute_query(1, kAddNewTable));
+  load_table("v2");
   ASSERT_THAT(select_values(0, select), ElementsAre("v1"));
   change_alias_during_pause(kSwitch);
   EXPECT_THAT(select_values(0, select), ElementsAre("v2"));
@@ -157,7 +160,8 @@ TEST_P(OverlappingAliasWriteTest, WriteThatEndsAfterTheChangeReachesTheAddedTabl
 TEST_F(AliasTest, RefreshWorksBesideADeadNode) {
   cluster.get_machine(0).kill_process();
   for (const std::string_view statement :
-       {kAddNewTable, kInsert, kSwitch, std::string_view("ALTER ALIAS ks.a FOR v2"),
+       {kAddNewTable, std::string_view("INSERT INTO ks.v2 (k, v) VALUES (0, 'v2')"), kInsert,
+        kSwitch, std::string_view("ALTER ALIAS ks.a FOR v2"),
         std::string_view("DROP TABLE ks.v1")}) {
     ASSERT_OK(execute_query(1, statement)) << statement;
   }
@@ -165,6 +169,23 @@ TEST_F(AliasTest, RefreshWorksBesideADeadNode) {
   ASSERT_TRUE(simulation.run_until([&] { return cluster.has_recovered(0); }, 60s));
   EXPECT_THAT(select_values(0, "SELECT v FROM ks.a WHERE k IN (0, 1)"),
               ElementsAre("v2", "written"));
+}
+
+TEST_F(AliasTest, ChangeDoesNotTransferTheTombstonesOfCompletedBatches) {
+  cluster.get_machine(0).kill_process();
+  simulation.run_for(10s);
+  constexpr size_t kBatchCount = 2000;
+  for (size_t count = 0; count < kBatchCount; ++count) {
+    ASSERT_OK(execute_query(1, "BEGIN BATCH DELETE FROM ks.a WHERE k IN (1, 2); APPLY BATCH"));
+  }
+  ASSERT_OK(execute_query(1, kAddNewTable));
+  ASSERT_OK(execute_query(1, kSwitch));
+  const auto count_bytes = [&] {
+    return cluster.read_metric(2, "widecore_network_sent_bytes_total");
+  };
+  const double initial_bytes = count_bytes();
+  ASSERT_OK(execute_query(1, "ALTER ALIAS ks.a FOR v2"));
+  EXPECT_LT(count_bytes() - initial_bytes, 4 * kBatchCount);
 }
 
 TEST_F(AliasTest, DelayedStatementDoesNotUndoASwitch) {

@@ -1,7 +1,7 @@
 #include "cql/ddl/ddl.h"
 
+#include "cluster/clock/clock_gate.h"
 #include "model/alias.h"
-#include "runtime/unix_time.h"
 
 namespace widecore::cql {
 namespace {
@@ -31,10 +31,16 @@ bool defines_alias(const SchemaChange& change) {
   return std::holds_alternative<CreateAlias>(change) || std::holds_alternative<AlterAlias>(change);
 }
 
+// Returns the time of a majority of the nodes, because even a verified clock may be a margin off.
+Task<Result<Timestamp>> get_present_time(const cluster::ClockGate& clock) {
+  CO_ASSIGN_OR_RETURN(const cluster::VerifiedTime time, co_await clock.wait_for_verified_time());
+  co_return time.get_microseconds() + to_microseconds(clock.get_clock_correction());
+}
+
 // An alias refuses the writes whose timestamps all of its tables may have missed. A change must not
 // extend that to writes with the present time.
 Result<> check_alias_stays_writable(const Schema& schema, const SchemaChange& change,
-                                    std::optional<Timestamp> client_timestamp) {
+                                    const Result<Timestamp>& present_time) {
   if (!defines_alias(change)) return {};
   const Result<Schema> new_schema = apply_schema_change(schema, change);
   if (!new_schema) return {};
@@ -45,8 +51,9 @@ Result<> check_alias_stays_writable(const Schema& schema, const SchemaChange& ch
     return alias ? find_missed_timestamps(keyspace, *alias).min : kMissingTimestamp;
   };
   const Timestamp limit = find_limit(*new_schema);
-  const Timestamp now = std::max(get_wall_microseconds(), client_timestamp.value_or(0));
-  if (limit <= std::max(now, find_limit(schema))) return {};
+  if (limit <= find_limit(schema)) return {};
+  ASSIGN_OR_RETURN(const Timestamp now, present_time);
+  if (limit <= now) return {};
   return make_error(ErrorCode::invalid_argument,
                     "alias {}.{} must write an earlier table for {} more seconds: the named tables "
                     "have missed writes with timestamps up to {}, which must override older ones",
@@ -86,9 +93,12 @@ Task<Result<SchemaStatementResult>> execute_schema_statement(
   CO_ASSIGN_OR_RETURN(SchemaPlan plan,
                       plan_schema_statement(std::move(statement), current_keyspace, node_counts,
                                             cluster.get_metadata()->get_schema()));
+  Result<Timestamp> present_time = kMissingTimestamp;
+  if (defines_alias(plan.change))
+    present_time = co_await get_present_time(cluster.get_clock_gate());
   const auto check_schema = [&](const Schema& schema) -> Result<> {
     if (precondition) RETURN_IF_ERROR(precondition(schema));
-    RETURN_IF_ERROR(check_alias_stays_writable(schema, plan.change, origin.client_timestamp));
+    RETURN_IF_ERROR(check_alias_stays_writable(schema, plan.change, present_time));
     return check_renamed_type_is_unused(schema, plan.change);
   };
   Result<void> outcome = co_await cluster.change_schema(plan.change, check_schema, origin);

@@ -1,19 +1,17 @@
 #pragma once
 
 #include "cql/execution/stored_batch.h"
-#include "runtime/clock.h"
 #include "runtime/task.h"
 
 namespace widecore::cluster {
 class ClusterMetadata;
 }
-namespace widecore::replication {
-class Coordinator;
-}
 
 // Extends a stored batch to the tables that its aliases have added since it was stored.
 // See docs/internals/aliases.md.
 namespace widecore::cql {
+
+class LateWriteReplay;
 
 struct MissingTable {
   Uuid alias_uuid;
@@ -30,12 +28,14 @@ bool has_alias_mutation(const StoredBatch& batch);
 std::optional<std::vector<MissingTable>> list_missing_tables(const Schema& schema,
                                                              const StoredBatch& batch);
 
-// Writes the items that override the mutations of `batch` to `tables`, which are of `metadata`.
-// Returns the encoding of `batch` with a copy of those mutations for each of `tables`. `timeout`
-// applies to each request. Errors: those of copy_overriding_items().
-Task<Result<ByteBuffer>> extend_batch(replication::Coordinator& coordinator,
-                                      const cluster::ClusterMetadata& metadata,
-                                      const StoredBatch& batch,
-                                      std::span<const MissingTable> tables, Duration timeout);
+// Whether each alias of `batch` that `schema` has reads a table of `batch`.
+bool has_read_tables(const Schema& schema, const StoredBatch& batch);
+
+// Returns `batch` with a copy of its mutations for each of `tables`, which are of `metadata`.
+// Errors: those of LateWriteReplay::complete_write().
+Task<Result<StoredBatch>> extend_batch(LateWriteReplay& late_writes,
+                                       const cluster::ClusterMetadata& metadata,
+                                       const StoredBatch& batch,
+                                       std::span<const MissingTable> tables);
 
 }  // namespace widecore::cql

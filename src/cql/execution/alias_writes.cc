@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "cluster/cluster_metadata.h"
+#include "cluster/cluster_service.h"
 #include "model/alias.h"
+#include "model/quorum_rule.h"
 #include "replication/coordinator.h"
 #include "storage/data_item.h"
 
@@ -32,7 +33,7 @@ std::unexpected<Error> make_changed_alias_error(const TableSchema& alias) {
 
 bool is_evaluated_equally(const TableSchema& source, const TableSchema& alias,
                           bool writes_all_columns) {
-  return source.uuid == alias.uuid && have_equal_primary_keys(source, alias) &&
+  return source.uuid == alias.uuid && is_primary_key_extension(source, alias) &&
          source.options.default_ttl_seconds == alias.options.default_ttl_seconds &&
          (!writes_all_columns || std::ranges::equal(source.columns, alias.columns, {},
                                                     &ColumnSchema::name, &ColumnSchema::name));
@@ -62,6 +63,32 @@ Result<AliasTargets> find_targets(const cluster::ClusterMetadata& metadata,
 
 }  // namespace
 
+ConsistencyLevel raise_alias_consistency(ConsistencyLevel requested, const ReplicaMap& replica_map,
+                                         const cluster::ClusterMetadata& metadata) {
+  using enum ConsistencyLevel;
+  if (requested == local_one) return local_quorum;
+  if (requested > three) return requested;
+  const ReplicationSettings& settings = replica_map.get_settings();
+  const ReplicaMap* next_placement = replica_map.get_next_placement();
+  const ReplicationSettings& next_settings =
+      next_placement != nullptr ? next_placement->get_settings() : settings;
+  const std::string& datacenter = metadata.get_local_node().datacenter;
+  const uint32_t local_factor = std::min(settings.get_datacenter_factor(datacenter),
+                                         next_settings.get_datacenter_factor(datacenter));
+  const uint32_t factor = std::min(settings.get_total_factor(), next_settings.get_total_factor());
+  const uint32_t replica_count = std::max<uint32_t>(1, std::to_underlying(requested));
+  if (replica_count > factor) return requested;
+  if (local_factor != 0 && replica_count <= get_quorum_size(local_factor) &&
+      settings.strategy == next_settings.strategy) {
+    return local_quorum;
+  }
+  return replica_count <= get_quorum_size(factor) ? quorum : all;
+}
+
+void AliasWrites::record_lease(const TableSchema& alias) {
+  if (std::ranges::count(leased_aliases_, alias.uuid) == 0) leased_aliases_.push_back(alias.uuid);
+}
+
 bool AliasWrites::has_one_partition() const {
   return std::ranges::all_of(mutations_, [&](const TableMutation& pending) {
     return pending.mutation.key == mutations_[0].mutation.key;
@@ -77,10 +104,14 @@ Task<Result<>> AliasWrites::append_copies(const cluster::ClusterMetadata& metada
   for (const TableMutation& pending : mutations_) {
     Mutation copy = pending.mutation;
     if (targets.source != pending.table) {
-      CO_ASSIGN_OR_RETURN(targets, find_targets(metadata, *pending.table, writes_all_columns));
+      const bool has_lease = std::ranges::count(leased_aliases_, pending.table->uuid) != 0;
+      CO_ASSIGN_OR_RETURN(targets,
+                          find_targets(metadata, *pending.table, writes_all_columns && !has_lease));
       copy.key.table_id = targets.tables[0].schema->table_id;
-      if (std::ranges::count(confirmation_keys_, copy.key.table_id, &PartitionKey::table_id) == 0) {
-        confirmation_keys_.push_back(copy.key);
+      if (std::ranges::none_of(confirmation_keys_, [&](const auto& entry) {
+            return entry.first.table_id == copy.key.table_id;
+          })) {
+        confirmation_keys_.emplace_back(copy.key, targets.replica_map);
       }
     }
     for (const auto& [table, has_same_column_ids] : targets.tables) {
@@ -106,10 +137,13 @@ Task<Result<>> AliasWrites::append_copies(const cluster::ClusterMetadata& metada
 }
 
 // Every change of an alias is a change of all tables that it named, so one of them suffices.
-Task<Result<>> AliasWrites::confirm_definitions(replication::Coordinator& coordinator,
+Task<Result<>> AliasWrites::confirm_definitions(ExecutionServices& services,
                                                 replication::RequestOptions options) const {
-  for (const PartitionKey& key : confirmation_keys_) {
-    CO_RETURN_IF_ERROR(co_await coordinator.confirm_definition(key, options));
+  const ConsistencyLevel requested = options.consistency;
+  for (const auto& [key, replica_map] : confirmation_keys_) {
+    options.consistency =
+        raise_alias_consistency(requested, *replica_map, *services.cluster.get_metadata());
+    CO_RETURN_IF_ERROR(co_await services.coordinator.confirm_definition(key, options));
   }
   co_return Result<>();
 }

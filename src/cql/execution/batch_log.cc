@@ -11,6 +11,8 @@
 #include "convergence/purge/purge_service.h"
 #include "cql/execution/alias_replay.h"
 #include "cql/execution/execution_services.h"
+#include "cql/execution/late_write.h"
+#include "cql/execution/live_rows.h"
 #include "cql/parser/parser.h"
 #include "model/cql_text.h"
 #include "model/key_codec.h"
@@ -29,8 +31,12 @@ constexpr std::string_view kTableDefinition =
     "nonce)) "
     "WITH gc_grace_seconds = 0";
 constexpr int kBucketCount = 256;
-// For a statement that waits for all buckets. It divides kBucketCount.
-constexpr int kConcurrentBucketCount = 32;
+// For a statement that waits for all buckets.
+constexpr size_t kConcurrentBucketCount = 32;
+// A replay is background work, so it has only as many concurrent writes as it takes to finish its
+// batch in about this many steps.
+constexpr size_t kReplayStepCount = 64;
+constexpr size_t kMaxConcurrentReplayWrites = 256;
 constexpr Duration kReplayInterval = 5s;
 // A younger batch is usually still being applied by its coordinator.
 constexpr Duration kReplayDelay = 5s;
@@ -54,6 +60,11 @@ void append_time_range(ByteBuffer& ranges, int64_t first_time,
   append_number_component(start, first_time);
   append_number_component(end, end_time);
   append_range(ranges, {start, end});
+}
+
+void append_row_range(ByteBuffer& ranges, Bytes position) {
+  const Bytes prefix = get_row_prefix(position);
+  append_range(ranges, {prefix, std::string(prefix) + kAfterSuffix});
 }
 
 std::string make_bucket_key(int bucket) { return std::string(1, static_cast<char>(bucket)); }
@@ -209,7 +220,8 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
                           std::max(cluster_time, to_microseconds(options.creation_time * 1s)));
   append_number_component(position, static_cast<int64_t>(get_random()()));
   position.push_back(kRowSuffix);
-  const ByteBuffer value = serialize(batch);
+  const auto metadata = cluster_.get_metadata();
+  const ByteBuffer value = co_await encode_batch(std::move(batch), metadata->get_schema());
   // All batch logs have one definition, and so the same column ids.
   Cell cell{
       .column_id = tables[0]->columns.back().id, .liveness = {RowKey().timestamp}, .value = value};
@@ -336,6 +348,21 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
   co_return Result<>();
 }
 
+Task<Result<>> BatchLog::advance_replay(const StoredMutation& stored, WallSeconds creation_time,
+                                        TableId log_table_id, ReplayProgress& progress) {
+  const Result<> status =
+      co_await replay_mutation(stored, creation_time, log_table_id, ConsistencyLevel::quorum);
+  if (status) {
+    progress = ReplayProgress::quorum;
+  } else if (status.error().code == ErrorCode::unavailable && progress == ReplayProgress::none) {
+    if (co_await replay_mutation(stored, creation_time, log_table_id,
+                                 ConsistencyLevel::local_quorum)) {
+      progress = ReplayProgress::local_quorum;
+    }
+  }
+  co_return status;
+}
+
 // Neither an unavailable range nor another datacenter that is down delays the other parts. The
 // record then stays, and later passes repeat only what is missing.
 Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey& row) {
@@ -345,25 +372,22 @@ Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey
   }
   progress.resize(batch.mutations.size());
   Result<> status;
-  for (size_t index = 0; index < progress.size(); ++index) {
+  const size_t concurrency =
+      std::clamp<size_t>(progress.size() / kReplayStepCount, 1, kMaxConcurrentReplayWrites);
+  // After a timeout, each further group of mutations might wait as long.
+  bool has_timed_out = false;
+  for (size_t index = 0; index < progress.size() && !has_timed_out;) {
     co_await yield_if_needed();
-    if (progress[index] == ReplayProgress::quorum) continue;
-    const auto replay_at_level = [&](ConsistencyLevel consistency) {
-      return replay_mutation(batch.mutations[index], batch.creation_time, row.table_id,
-                             consistency);
-    };
-    const Result<> outcome = co_await replay_at_level(ConsistencyLevel::quorum);
-    if (outcome) {
-      progress[index] = ReplayProgress::quorum;
-      continue;
+    std::vector<Task<Result<>>> writes;
+    for (; index < progress.size() && writes.size() < concurrency; ++index) {
+      if (progress[index] == ReplayProgress::quorum) continue;
+      writes.push_back(advance_replay(batch.mutations[index], batch.creation_time, row.table_id,
+                                      progress[index]));
     }
-    status = outcome;
-    // Each further mutation might wait as long.
-    if (status.error().code == ErrorCode::timeout) break;
-    if (status.error().code == ErrorCode::unavailable && progress[index] == ReplayProgress::none) {
-      if (co_await replay_at_level(ConsistencyLevel::local_quorum)) {
-        progress[index] = ReplayProgress::local_quorum;
-      }
+    for (const Result<>& outcome : co_await when_all(std::move(writes))) {
+      if (outcome) continue;
+      status = outcome;
+      has_timed_out |= outcome.error().code == ErrorCode::timeout;
     }
   }
   if (!status) unfinished_replays_[{row.position, row.timestamp}] = std::move(progress);
@@ -378,42 +402,72 @@ Task<Result<>> BatchLog::discard_batch(const StoredBatch& batch, const RowKey& r
   return delete_record(Record(1, row));
 }
 
-// A part is applied only after the record has been stored with all tables of the aliases. A later
-// removal of a table first completes that record, so a batch that has begun is never discarded.
-Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, const StoredBatch& batch,
+Task<Result<bool>> BatchLog::check_record_exists(const RowKey& row) {
+  const auto replica_map = cluster_.get_metadata()->find_replica_map(row.keyspace);
+  if (replica_map == nullptr) co_return make_invalid_error("keyspace {} was dropped", row.keyspace);
+  ByteBuffer ranges;
+  append_row_range(ranges, row.position);
+  const ReadCommand command{.key = {row.table_id, compute_token(row.bucket_key), row.bucket_key},
+                            .slice = {.ranges = ranges},
+                            .now = get_wall_seconds(),
+                            .bypass_cache = true};
+  replication::RequestOptions options = make_background_options();
+  options.consistency = row.write_consistency;
+  CO_ASSIGN_OR_RETURN(const ReadResult result,
+                      co_await coordinator_.read(*replica_map, command, options));
+  co_return result.live_row_count != 0;
+}
+
+// A part is applied only once the stored record has the read table of each alias. The removal of
+// that table follows a later switch, and first completes the record. So a batch that has begun is
+// never discarded.
+Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, StoredBatch batch,
                                             ConsistencyLevel record_consistency) {
   ByteBuffer value;
-  StoredBatch current_batch = batch;
   bool is_applied = false;
   while (true) {
     CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
     const auto metadata = cluster_.get_metadata();
-    const auto missing_tables = list_missing_tables(metadata->get_schema(), current_batch);
+    const Schema& schema = metadata->get_schema();
+    const auto missing_tables = list_missing_tables(schema, batch);
     if (!missing_tables) {
-      co_return co_await discard_batch(current_batch, row, "an alias has removed its tables");
+      co_return co_await discard_batch(batch, row, "an alias has removed its tables");
     }
-    if (!missing_tables->empty()) {
-      CO_ASSIGN_OR_RETURN(value, co_await extend_batch(coordinator_, *metadata, current_batch,
-                                                       *missing_tables, write_timeout_));
-      CO_ASSIGN_OR_RETURN(current_batch, deserialize<StoredBatch>(value));
-      row.timestamp = static_cast<Timestamp>(metadata->get_schema().change_count);
-      cell.liveness = {row.timestamp};
-      cell.value = value;
-      RowKey extended_row = row;
-      extended_row.write_consistency = record_consistency;
-      replication::RequestOptions options = make_background_options();
-      options.is_replay = true;  // No size limit applies.
-      CO_RETURN_IF_ERROR(
-          co_await write_row(extended_row, encode_row(row.position, {&cell, 1}, {}), options));
-      is_applied = false;
-    } else if (!std::exchange(is_applied, true)) {
+    if (missing_tables->empty()) {
+      if (std::exchange(is_applied, true)) break;
       // The next iteration finds a table whose load may have read its input meanwhile.
-      CO_RETURN_IF_ERROR(co_await replay_mutations(current_batch, row));
-    } else {
-      replayed_batch_count_.increment();
-      co_return co_await delete_record(Record(1, row));
+      CO_RETURN_IF_ERROR(co_await replay_mutations(batch, row));
+      continue;
     }
+    RowKey extended_row = row;
+    extended_row.write_consistency = record_consistency;
+    // A batch that was completed before the table was added is in the input of its load.
+    CO_ASSIGN_OR_RETURN(const bool has_record, co_await check_record_exists(extended_row));
+    if (!has_record) co_return Result<>();
+    LateWriteReplay late_writes(coordinator_, write_timeout_, purge_margin_,
+                                co_await cluster_.get_clock_gate().wait_for_verified_time(),
+                                batch.creation_time);
+    const Result<StoredBatch> extended_batch =
+        co_await extend_batch(late_writes, *metadata, batch, *missing_tables);
+    if (!extended_batch) {
+      if (!is_applied && has_read_tables(schema, batch)) {
+        CO_RETURN_IF_ERROR(co_await replay_mutations(batch, row));
+      }
+      co_return std::unexpected(extended_batch.error());
+    }
+    value = co_await encode_batch(*extended_batch, schema);
+    CO_ASSIGN_OR_RETURN(batch, co_await decode_batch(value));
+    row.timestamp = static_cast<Timestamp>(schema.change_count);
+    cell.liveness = {row.timestamp};
+    cell.value = value;
+    replication::RequestOptions options = make_background_options();
+    options.is_replay = true;  // No size limit applies.
+    CO_RETURN_IF_ERROR(
+        co_await write_row(extended_row, encode_row(row.position, {&cell, 1}, {}), options));
+    is_applied = false;
   }
+  replayed_batch_count_.increment();
+  co_return co_await delete_record(Record(1, row));
 }
 
 Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, const StoredBatch& batch,
@@ -461,7 +515,7 @@ Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map
       if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
       row.position = entry.get_position();
       row.timestamp = cell.liveness.timestamp;
-      const Result<StoredBatch> batch = deserialize<StoredBatch>(cell.value);
+      const Result<StoredBatch> batch = co_await decode_batch(cell.value);
       if (!batch) {
         status = std::unexpected(batch.error());
         continue;
@@ -531,12 +585,29 @@ Task<Result<>> BatchLog::complete_stored_batches() {
   co_return Result<>();
 }
 
+// The tombstones of completed batches can be too many to transfer, above all beside a dead node.
+Task<std::map<std::string, ByteBuffer>> BatchLog::list_record_ranges(const TableSchema& table) {
+  std::vector<std::string> keys;
+  keys.reserve(kBucketCount);
+  for (int bucket = 0; bucket < kBucketCount; ++bucket) keys.push_back(make_bucket_key(bucket));
+  std::map<std::string, ByteBuffer> ranges_by_bucket;
+  const Result<RowPositions> rows = co_await list_live_rows(cluster_, coordinator_, table, keys);
+  if (!rows) {
+    log_info("reading the whole batch log of keyspace {}: {}", table.keyspace,
+             rows.error().message);
+    for (const std::string& key : keys) append_time_range(ranges_by_bucket[key], 0);
+    co_return ranges_by_bucket;
+  }
+  for (const auto& [key, positions] : *rows) {
+    for (const std::string& position : positions) append_row_range(ranges_by_bucket[key], position);
+  }
+  co_return ranges_by_bucket;
+}
+
 Task<Result<>> BatchLog::complete_alias_batches(const TableSchema& alias) {
   const auto metadata = cluster_.get_metadata();
   const auto alias_replica_map = metadata->find_replica_map(alias.keyspace);
   if (alias_replica_map == nullptr) co_return Result<>();
-  ByteBuffer ranges;
-  append_time_range(ranges, 0);
   for (const auto& table : list_batch_logs(metadata->get_schema())) {
     const auto replica_map = metadata->find_replica_map(table->keyspace);
     // A replay may have begun with only the first row, which is in the most replicated keyspace.
@@ -544,12 +615,13 @@ Task<Result<>> BatchLog::complete_alias_batches(const TableSchema& alias) {
         alias_replica_map->get_settings().get_total_factor()) {
       continue;
     }
-    for (int bucket = 0; bucket < kBucketCount;) {
+    const auto ranges_by_bucket = co_await list_record_ranges(*table);
+    for (auto bucket = ranges_by_bucket.begin(); bucket != ranges_by_bucket.end();) {
       std::vector<Task<Result<>>> replays;
-      replays.reserve(kConcurrentBucketCount);
-      for (int count = 0; count < kConcurrentBucketCount; ++count) {
+      for (; bucket != ranges_by_bucket.end() && replays.size() < kConcurrentBucketCount;
+           ++bucket) {
         replays.push_back(replay_bucket(
-            {table->keyspace, table->table_id, make_bucket_key(bucket++)}, *replica_map, ranges,
+            {table->keyspace, table->table_id, bucket->first}, *replica_map, bucket->second,
             {.consistency = ConsistencyLevel::each_quorum}, alias.uuid));
       }
       for (const Result<>& status : co_await when_all(std::move(replays))) {

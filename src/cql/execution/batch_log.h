@@ -99,6 +99,8 @@ class BatchLog {
   // The same for all buckets, each of which is read from all of its replicas.
   Task<Result<>> replay_from_all_replicas(const TableSchema& table, const ReplicaMap& replica_map,
                                           Bytes ranges);
+  // Returns clustering ranges that include every record which a quorum has, by their bucket's key.
+  Task<std::map<std::string, ByteBuffer>> list_record_ranges(const TableSchema& table);
   // See PurgeService::set_settle_function().
   Task<Result<WallSeconds>> settle_batches(WallSeconds time);
   // With `alias_uuid`, it skips the batches that do not write through that alias.
@@ -110,8 +112,10 @@ class BatchLog {
                               ConsistencyLevel read_consistency);
   // Replays `batch` to the present tables of its aliases. The replicas of `record_consistency`
   // already have `cell`.
-  Task<Result<>> replay_alias_batch(RowKey row, Cell cell, const StoredBatch& batch,
+  Task<Result<>> replay_alias_batch(RowKey row, Cell cell, StoredBatch batch,
                                     ConsistencyLevel record_consistency);
+  // Whether a read at its write_consistency finds a record in `row`.
+  Task<Result<bool>> check_record_exists(const RowKey& row);
   Task<Result<>> discard_batch(const StoredBatch& batch, const RowKey& row,
                                std::string_view reason);
   // Whether a range with `state` has a horizon from a round that has settled the log
@@ -123,6 +127,9 @@ class BatchLog {
   Task<Result<bool>> is_batch_obsolete(const StoredBatch& batch, const RowKey& row, Bytes record);
   Task<Result<>> replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
                                  TableId log_table_id, ConsistencyLevel consistency);
+  // Raises `progress` to a quorum, or else to a local one.
+  Task<Result<>> advance_replay(const StoredMutation& stored, WallSeconds creation_time,
+                                TableId log_table_id, ReplayProgress& progress);
   // Succeeds once a quorum has each mutation.
   Task<Result<>> replay_mutations(const StoredBatch& batch, const RowKey& row);
 

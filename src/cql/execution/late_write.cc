@@ -1,10 +1,12 @@
 #include "cql/execution/late_write.h"
 
+#include <set>
+
 #include "cluster/cluster_service.h"
+#include "model/merge.h"
 #include "model/overriding_items.h"
 #include "replication/coordinator.h"
 #include "runtime/synchronization.h"
-#include "runtime/unix_time.h"
 #include "storage/data_item.h"
 
 namespace widecore::cql {
@@ -12,22 +14,35 @@ namespace {
 
 constexpr size_t kMaxConcurrentReads = 16;
 
+// `verified_time` may be one margin ahead of the other nodes' clocks.
+CopyTimes make_copy_times(WallSeconds verified_time, Duration purge_margin) {
+  return {.now = verified_time,
+          .min_expiry = static_cast<WallSeconds>(
+              std::max<int64_t>(0, int64_t{verified_time} - purge_margin / 1s))};
+}
+
 // Reads the items that override `write` in its own table, from `min_timestamp` on.
 class OverridingItemCursor {
  public:
-  OverridingItemCursor(const TableMutation& write, Timestamp min_timestamp)
+  OverridingItemCursor(const TableMutation& write, Timestamp min_timestamp, CopyTimes times)
       : write_(write),
         timestamps_{min_timestamp, storage::find_max_timestamp(write.mutation.partition)},
+        times_(times),
         ranges_(encode_written_ranges(write.mutation.partition)) {}
 
   bool has_more_pages() const { return has_more_pages_; }
   Task<Result<ByteBuffer>> read_page(replication::Coordinator& coordinator,
                                      replication::RequestOptions options);
+  // Call after the last page. See select_overriding_tombstone().
+  ByteBuffer take_tombstone() { return std::move(tombstone_); }
 
  private:
   const TableMutation& write_;
   const TimestampRange timestamps_;
+  const CopyTimes times_;
   ByteBuffer ranges_;  // Those that are not read yet.
+  // That of the first page, because the items of all pages are kept above it.
+  ByteBuffer tombstone_;
   bool has_more_pages_ = true;
 };
 
@@ -39,7 +54,7 @@ Task<Result<ByteBuffer>> OverridingItemCursor::read_page(replication::Coordinato
   // A read through the cache may omit old tombstones.
   const ReadCommand command{.key = write_.mutation.key,
                             .slice = {.ranges = ranges_},
-                            .now = options.creation_time,
+                            .now = times_.min_expiry,
                             .bypass_cache = true};
   CO_ASSIGN_OR_RETURN(const ReadResult result,
                       co_await coordinator.read(*write_.replica_map, command, options));
@@ -47,8 +62,26 @@ Task<Result<ByteBuffer>> OverridingItemCursor::read_page(replication::Coordinato
   has_more_pages_ = result.has_more &&
                     intersect_ranges(ranges_, {.start = result.resume_position}, unread_ranges);
   ranges_ = std::move(unread_ranges);
-  co_return select_overriding_items(write_.mutation.partition, timestamps_, result.partition,
-                                    options.creation_time);
+  const Bytes partition = write_.mutation.partition;
+  if (tombstone_.empty()) {
+    tombstone_ =
+        select_overriding_tombstone(partition, timestamps_.min, result.partition, times_.now);
+  }
+  co_return select_overriding_items(partition, timestamps_, result.partition, times_);
+}
+
+// Returns the timestamps of the statements that were merged into `partition`, in ascending order.
+// The assignment of a collection has two consecutive ones, so a range ends only at a gap.
+std::vector<TimestampRange> list_statement_timestamps(Bytes partition) {
+  std::set<Timestamp> timestamps;
+  storage::visit_items(parse_partition(partition),
+                       [&](const storage::DataItem& item) { timestamps.insert(item.timestamp); });
+  std::vector<TimestampRange> ranges;
+  for (const Timestamp timestamp : timestamps) {
+    if (ranges.empty() || ranges.back().max + 1 != timestamp) ranges.push_back({timestamp});
+    ranges.back().max = timestamp;
+  }
+  return ranges;
 }
 
 class OverridingItemReader {
@@ -102,12 +135,15 @@ Task<Result<>> OverridingItemReader::wait_for_earlier_writes(const LateWrite& wr
 Task<Result<>> OverridingItemReader::read_items(const LateWrite& write) {
   CO_ASSIGN_OR_RETURN(const TableMutation* source, find_complete_table(write));
   CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes(write));
-  for (OverridingItemCursor cursor(*source, write.min_timestamp); cursor.has_more_pages();) {
+  OverridingItemCursor cursor(
+      *source, write.min_timestamp,
+      make_copy_times(options_.creation_time, services_.options.purge_margin));
+  while (cursor.has_more_pages()) {
     CO_ASSIGN_OR_RETURN(const ByteBuffer items,
                         co_await cursor.read_page(services_.coordinator, options_));
     CO_RETURN_IF_ERROR(add_mutations(write, *source->table, items));
   }
-  co_return Result<>();
+  co_return add_mutations(write, *source->table, cursor.take_tombstone());
 }
 
 Result<> OverridingItemReader::add_mutations(const LateWrite& write, const TableSchema& source,
@@ -153,24 +189,55 @@ Task<Result<std::vector<TableMutation>>> read_overriding_items(ExecutionServices
   co_return reader.take_mutations();
 }
 
-Task<Result<>> copy_overriding_items(replication::Coordinator& coordinator, TableMutation write,
-                                     const TableSchema& target, Duration timeout) {
-  const Timestamp min_timestamp = storage::find_min_timestamp(write.mutation.partition);
-  if (min_timestamp > target.max_missed_timestamp) co_return Result<>();
-  CO_RETURN_IF_ERROR(
-      co_await coordinator.wait_for_table_release(target.table_id, get_monotonic_time() + timeout));
-  PartitionKey key = write.mutation.key;
-  key.table_id = target.table_id;
-  for (OverridingItemCursor cursor(write, min_timestamp); cursor.has_more_pages();) {
-    replication::RequestOptions options{.deadline = get_monotonic_time() + timeout,
-                                        .creation_time = get_wall_seconds()};
-    CO_ASSIGN_OR_RETURN(const ByteBuffer items, co_await cursor.read_page(coordinator, options));
-    const ByteBuffer partition = convert_column_ids(*write.table, target, items).partition;
-    if (parse_partition(partition).is_empty()) continue;
-    options.deadline = get_monotonic_time() + timeout;
-    options.is_replay = true;
-    CO_RETURN_IF_ERROR(co_await coordinator.write(*write.replica_map, {key, partition}, options));
+// An overriding item is kept just above its statement. One range for all statements would raise it
+// above the load whenever any of them has the present time.
+Task<Result<ByteBuffer>> LateWriteReplay::complete_write(TableMutation write,
+                                                         const TableSchema& target) {
+  const Bytes partition = write.mutation.partition;
+  std::vector<ByteBuffer> parts;
+  for (const TimestampRange timestamps : list_statement_timestamps(partition)) {
+    if (timestamps.min > target.max_missed_timestamp) break;
+    const ByteBuffer statement = select_items_in_range(partition, timestamps);
+    write.mutation.partition = statement;
+    CO_RETURN_IF_ERROR(co_await copy_overriding_items(write, target, parts));
   }
+  if (parts.empty()) co_return convert_column_ids(*write.table, target, partition).partition;
+  std::vector<Bytes> versions{partition};
+  versions.insert(versions.end(), parts.begin(), parts.end());
+  ByteBuffer merged;
+  merge_partitions(versions, merged);
+  co_return convert_column_ids(*write.table, target, merged).partition;
+}
+
+Task<Result<>> LateWriteReplay::copy_overriding_items(const TableMutation& statement,
+                                                      const TableSchema& target,
+                                                      std::vector<ByteBuffer>& parts) {
+  CO_RETURN_IF_ERROR(time_);
+  const CopyTimes times =
+      make_copy_times(std::max(time_->get_seconds(), creation_time_), purge_margin_);
+  CO_RETURN_IF_ERROR(co_await coordinator_.wait_for_table_release(target.table_id, get_deadline()));
+  PartitionKey key = statement.mutation.key;
+  key.table_id = target.table_id;
+  OverridingItemCursor cursor(statement, storage::find_min_timestamp(statement.mutation.partition),
+                              times);
+  while (cursor.has_more_pages()) {
+    CO_ASSIGN_OR_RETURN(ByteBuffer items,
+                        co_await cursor.read_page(coordinator_, {.deadline = get_deadline()}));
+    if (parse_partition(items).is_empty()) continue;
+    if (retained_bytes_ + items.size() <= kMaxRetainedBytes) {
+      retained_bytes_ += items.size();
+      parts.push_back(std::move(items));
+      continue;
+    }
+    // Every quorum must have these items before it has the tombstone or the statement.
+    const ByteBuffer partition = convert_column_ids(*statement.table, target, items).partition;
+    CO_RETURN_IF_ERROR(co_await coordinator_.write(*statement.replica_map, {key, partition},
+                                                   {.consistency = ConsistencyLevel::each_quorum,
+                                                    .deadline = get_deadline(),
+                                                    .creation_time = times.now,
+                                                    .is_replay = true}));
+  }
+  parts.push_back(cursor.take_tombstone());
   co_return Result<>();
 }
 

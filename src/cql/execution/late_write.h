@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/clock/verified_time.h"
 #include "cql/execution/execution_services.h"
 #include "model/alias.h"
 
@@ -24,11 +25,41 @@ Task<Result<std::vector<TableMutation>>> read_overriding_items(ExecutionServices
                                                                replication::RequestOptions options,
                                                                size_t max_bytes, ValueArena& arena);
 
-// For a write that can be neither refused nor limited in size, as in the replay of a batch. If
-// `write` is late for `target`, stores the items that override it in its own table in `target`, at
-// QUORUM. Call before `target` gets the write. `timeout` applies to each page.
-// Errors: those of Coordinator::read() and write(), and of select_overriding_items().
-Task<Result<>> copy_overriding_items(replication::Coordinator& coordinator, TableMutation write,
-                                     const TableSchema& target, Duration timeout);
+// Completes the late writes of one replayed batch, which can be neither refused nor limited in
+// size.
+class LateWriteReplay {
+ public:
+  // `timeout` applies to each request. `creation_time` is that of the batch.
+  LateWriteReplay(replication::Coordinator& coordinator, Duration timeout, Duration purge_margin,
+                  Result<cluster::VerifiedTime> time, WallSeconds creation_time)
+      : coordinator_(coordinator),
+        timeout_(timeout),
+        purge_margin_(purge_margin),
+        time_(std::move(time)),
+        creation_time_(creation_time) {}
+
+  // Returns the partition of `write` for `target`, merged with the items that override its late
+  // statements in its own table. Items beyond kMaxRetainedBytes are stored in `target` instead.
+  // Errors: those of `time`, if a statement is late. Those of Coordinator::read() and write(), and
+  // of select_overriding_items().
+  Task<Result<ByteBuffer>> complete_write(TableMutation write, const TableSchema& target);
+
+ private:
+  // Of the overriding items of all writes, which become part of the batch's record. A much larger
+  // record would fill the send queues that lookups share.
+  static constexpr size_t kMaxRetainedBytes = 1_MiB;
+
+  // Appends the items that override `statement` to `parts`, or stores them.
+  Task<Result<>> copy_overriding_items(const TableMutation& statement, const TableSchema& target,
+                                       std::vector<ByteBuffer>& parts);
+  MonotonicTime get_deadline() const { return get_monotonic_time() + timeout_; }
+
+  replication::Coordinator& coordinator_;
+  const Duration timeout_;
+  const Duration purge_margin_;
+  const Result<cluster::VerifiedTime> time_;
+  const WallSeconds creation_time_;
+  size_t retained_bytes_ = 0;
+};
 
 }  // namespace widecore::cql

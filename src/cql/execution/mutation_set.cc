@@ -134,7 +134,10 @@ Task<Result<>> MutationSet::complete_late_writes() {
 
 Task<Result<>> MutationSet::confirm_aliases() {
   outcome_ = WriteOutcome::unknown;
-  return aliases_->writes.confirm_definitions(services_.coordinator, options_);
+  for (const TableMutation& pending : mutations_) {
+    if (pending.alias != nullptr) aliases_->writes.record_lease(*pending.alias);
+  }
+  return aliases_->writes.confirm_definitions(services_, options_);
 }
 
 Task<Result<>> MutationSet::validate_mutations() const {
@@ -271,6 +274,9 @@ MutationSet::Progress MutationSet::record_outcome(const TableMutation& pending,
   // A lease covers only its own table.
   if (outcome == WriteOutcome::unknown_under_lease && !has_lease(*pending.table)) {
     leased_tables_.push_back(pending.table->uuid);
+    if (pending.alias != nullptr && pending.alias->table_id == pending.table->table_id) {
+      aliases_->writes.record_lease(*pending.alias);
+    }
   }
   if (outcome == WriteOutcome::not_applied) return Progress::not_stored;
   outcome_ = WriteOutcome::unknown;
@@ -347,6 +353,10 @@ Task<Result<>> MutationSet::write_mutation(const TableMutation& pending,
   if (operation_ == OperationKind::logged_batch) {
     options.consistency = BatchLog::raise_consistency(options.consistency, *pending.replica_map);
   }
+  if (pending.alias != nullptr) {
+    options.consistency =
+        raise_alias_consistency(options.consistency, *pending.replica_map, *converted_metadata_);
+  }
   return services_.coordinator.write(*pending.replica_map, pending.mutation, options);
 }
 
@@ -354,8 +364,13 @@ Task<Result<>> MutationSet::write_logged_batch() {
   replication::RequestOptions options = options_;
   CO_ASSIGN_OR_RETURN(BatchLog::Record record,
                       co_await services_.batch_log.store_batch(mutations_, options));
-  // No part is applied unless a statement that removes a table of an alias will find the record.
-  if (aliases_ != nullptr) CO_RETURN_IF_ERROR(co_await confirm_aliases());
+  if (aliases_ != nullptr) {
+    // The attempt that succeeds deletes the records of all attempts.
+    aliases_->stored_rows.insert(aliases_->stored_rows.end(), record.begin(), record.end());
+    record = aliases_->stored_rows;
+    // No part is applied unless a statement that removes a table of an alias will find the record.
+    CO_RETURN_IF_ERROR(co_await confirm_aliases());
+  }
   operation_ = OperationKind::logged_batch;
   // A quorum has checked the schema of all tables, so the batch precedes any change.
   options.schema_epoch = MetadataEpoch();

@@ -47,6 +47,8 @@ class MutationSet {
     AliasWrites writes;
     // The other mutations of the request. `mutations_` has them and the copies of `writes`.
     AliasWrites::MutationList direct_mutations;
+    // The rows that the request has stored in batch logs, with any definition of its aliases.
+    BatchLog::Record stored_rows;
   };
 
   // Adds the copies of the mutations of aliases, for the tables in `converted_metadata_`.

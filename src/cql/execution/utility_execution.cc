@@ -6,7 +6,7 @@
 #include "cql/access/authorization.h"
 #include "cql/access/role_execution.h"
 #include "cql/ddl/ddl.h"
-#include "cql/execution/alias_removal.h"
+#include "cql/execution/alias_change.h"
 #include "cql/outdated_schema.h"
 #include "cql/system/describe.h"
 #include "cql/system/schema_rows.h"
@@ -71,20 +71,21 @@ Result<> check_client_is_waiting(Session& session) {
 Task<Result<>> change_schema(ExecutionServices& services, const SchemaStatement& statement,
                              const std::string& keyspace, cluster::SchemaPrecondition precondition,
                              cluster::StatementOrigin origin, Response& response) {
-  QualifiedName target = get_statement_target(statement, keyspace);
+  const QualifiedName target = get_statement_target(statement, keyspace);
   if (target.name == kBatchLogTableName) {
     co_return make_invalid_error("the name {} is reserved", kBatchLogTableName);
   }
-  CO_ASSIGN_OR_RETURN(precondition, co_await prepare_alias_removal(services, statement.change,
-                                                                   target, precondition));
-  response.error_context.keyspace = std::move(target.keyspace);
-  response.error_context.table = std::move(target.name);
+  CO_ASSIGN_OR_RETURN(precondition, co_await prepare_alias_change(services, statement.change,
+                                                                  target, precondition));
+  response.error_context.keyspace = target.keyspace;
+  response.error_context.table = target.name;
   if (std::holds_alternative<TruncateTable>(statement.change)) {
     response.error_context.operation = protocol::OperationKind::truncate;
   }
   CO_ASSIGN_OR_RETURN(SchemaStatementResult result,
                       co_await execute_schema_statement(services.cluster, statement, keyspace,
                                                         precondition, origin));
+  CO_RETURN_IF_ERROR(co_await finish_alias_change(services, statement.change, target));
   response.warnings = std::move(result.warnings);
   if (result.event) {
     protocol::append_schema_change_result(response.body, *result.event);

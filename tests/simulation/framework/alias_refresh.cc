@@ -26,6 +26,8 @@ constexpr int kStepsPerCall = 6;
 constexpr Duration kRequestTimeout = 10s;
 // Of a deletion from a client with a fast clock.
 constexpr Duration kMaxDeletionLead = 300ms;
+// Longer than a simulation, even with its clock steps.
+constexpr int kTtlSeconds = 10 * 365 * 24 * 3600;
 // A paused coordinator must be able to finish a write after the next steps.
 constexpr std::string_view kLongTimeout = "TIMEOUT 9s";
 
@@ -33,17 +35,21 @@ std::string format_table_name(int version) {
   return fmt::format("{}.version{}", kKeyspace, version);
 }
 
-std::string format_insertion(std::string_view table, int partition, int item, int value) {
-  return fmt::format("INSERT INTO {} (key, item, value) VALUES ({}, {}, {})", table, partition,
-                     item, value);
+std::string format_loaded_row(std::string_view table, int partition, int item, int value) {
+  return fmt::format("INSERT INTO {} (key, item, value, tags) VALUES ({}, {}, {}, [1])", table,
+                     partition, item, value);
 }
 
 std::string format_select(std::string_view table) {
-  return fmt::format("SELECT key, item, value FROM {}", table);
+  return fmt::format("SELECT key, item, value, tags FROM {}", table);
 }
 
-// The values by partition and item.
-using RowValues = std::map<std::pair<int, int>, int>;
+struct RowValue {
+  int value = 0;
+  int list_size = 0;
+};
+// By partition and item.
+using RowValues = std::map<std::pair<int, int>, RowValue>;
 
 RowValues decode_rows(ByteBuffer message) {
   const client::ResultSet rows = client::ResultSet::decode(std::move(message)).value();
@@ -52,7 +58,8 @@ RowValues decode_rows(ByteBuffer message) {
     const auto get_integer = [&](size_t column) {
       return client::decode_integer<int32_t>(rows.get_row(index)[column]).value_or(INT32_MIN);
     };
-    values[{get_integer(0), get_integer(1)}] = get_integer(2);
+    ByteReader list(rows.get_row(index)[3].get_bytes());
+    values[{get_integer(0), get_integer(1)}] = {get_integer(2), protocol::read_int(list)};
   }
   return values;
 }
@@ -80,7 +87,7 @@ void AliasRefresh::plan_refresh() {
   // A column that is added later has another id.
   const bool adds_column = random_.draw_bool(0.5);
   steps_.push_back(
-      {fmt::format("CREATE TABLE IF NOT EXISTS {} (key int, item int, value int, {}"
+      {fmt::format("CREATE TABLE IF NOT EXISTS {} (key int, item int, value int, tags list<int>, {}"
                    "PRIMARY KEY (key, item))",
                    table, adds_column ? "" : "other int, ")});
   if (adds_column)
@@ -97,6 +104,7 @@ void AliasRefresh::plan_refresh() {
          read_version, true});
   };
   add_change(version - 1, version);
+  steps_.back().adds_table = true;
   steps_.push_back({.version = version});
   add_change(version, version - 1);
   if (random_.draw_bool(0.5)) {
@@ -157,6 +165,7 @@ bool AliasRefresh::attempt_step(const Step& step, size_t node) {
   if (step.selects_version && !std::exchange(is_step_started_, true)) {
     selected_versions_.push_back(step.version);
   }
+  if (step.adds_table) max_added_version_ = step.version + 1;
   const bool has_succeeded =
       simulation_.run_task(cluster_.get_client_machine(), [&]() -> Task<bool> {
         if (step.statement.empty()) co_return co_await load_table(step.version, node);
@@ -183,11 +192,11 @@ Task<bool> AliasRefresh::load_table(int version, size_t node) {
     values = decode_rows(std::move(*input));
   }
   for (int partition = 0; partition < kPartitionCount; ++partition) {
-    values[{partition, kVersionItem}] = version;
+    values[{partition, kVersionItem}] = {version};
   }
   std::string batch = "BEGIN UNLOGGED BATCH ";
-  for (const auto& [key, value] : values) {
-    batch += format_insertion(format_table_name(version), key.first, key.second, value) + "; ";
+  for (const auto& [key, row] : values) {
+    batch += format_loaded_row(format_table_name(version), key.first, key.second, row.value) + "; ";
   }
   const Result<ByteBuffer> reply =
       co_await send_query(node, batch + "APPLY BATCH", load_timestamp_);
@@ -217,9 +226,11 @@ std::string AliasRefresh::start_insertion(int partition) {
   const int64_t previous_timestamp = rows_.empty() ? load_timestamp_ : rows_.back().timestamp;
   rows_.push_back({partition, std::max(get_wall_microseconds(), previous_timestamp + 2)});
   max_timestamp_ = std::max(max_timestamp_, rows_.back().timestamp);
-  return fmt::format("{} USING TIMESTAMP {} AND {}",
-                     format_insertion(kAlias, partition, item, item), rows_.back().timestamp,
-                     kLongTimeout);
+  return fmt::format(
+      "UPDATE {0} USING TIMESTAMP {1} AND TTL {2} AND {3} SET value = {5}, tags = tags + [1] "
+      "WHERE key = {4} AND item = {5}",
+      kAlias, rows_.back().timestamp, random_.draw_bool(0.5) ? kTtlSeconds : 0, kLongTimeout,
+      partition, item);
 }
 
 Task<> AliasRefresh::send_insertions(size_t node) {
@@ -232,10 +243,11 @@ Task<> AliasRefresh::send_insertions(size_t node) {
                     text, start_insertion((partition + 1) % kPartitionCount));
   }
   const size_t end_item = rows_.size();
-  const Result<ByteBuffer> reply = co_await send_query(node, text);
+  const Result<ByteBuffer> reply = co_await send_write(node, text);
   log_debug("{} through node{}: {}", text, node, reply ? "acknowledged" : reply.error().message);
   for (size_t item = first_item; reply && item < end_item; ++item) {
     rows_[item].state = RowState::present;
+    rows_[item].first_loaded_version = max_added_version_ + 1;
   }
 }
 
@@ -260,7 +272,7 @@ Task<> AliasRefresh::send_deletion(size_t node) {
                   timestamp, kLongTimeout, rows_[item].partition,
                   random_.draw_bool(0.5) ? fmt::format("item = {}", item)
                                          : fmt::format("item >= {0} AND item <= {0}", item));
-  const Result<ByteBuffer> reply = co_await send_query(node, text);
+  const Result<ByteBuffer> reply = co_await send_write(node, text);
   log_debug("{} through node{}: {}", text, node, reply ? "acknowledged" : reply.error().message);
   if (reply) rows_[item].state = RowState::deleted;
 }
@@ -271,12 +283,17 @@ Task<> AliasRefresh::send_late_write(size_t node) {
   const Row row = rows_[item];
   if (row.state == RowState::inserting) co_return;
   const auto format_late_insertion = [&](int value, int64_t timestamp) {
-    return fmt::format("{} USING TIMESTAMP {} AND {}",
-                       format_insertion(kAlias, row.partition, item, value), timestamp,
-                       kLongTimeout);
+    return fmt::format(
+        "INSERT INTO {} (key, item, value) VALUES ({}, {}, {}) USING TIMESTAMP {} AND {}", kAlias,
+        row.partition, item, value, timestamp, kLongTimeout);
   };
   std::string text;
-  if (row.state != RowState::present) {
+  if (random_.draw_bool(0.2)) {
+    // It is below the load too, and merges with an insertion at the present time.
+    text = fmt::format("DELETE FROM {} USING TIMESTAMP {} AND {} WHERE key = {}; {}", kAlias,
+                       load_timestamp_ - 2, kLongTimeout, row.partition,
+                       start_insertion(row.partition));
+  } else if (row.state != RowState::present) {
     text = format_late_insertion(item, row.deletion_timestamp);
   } else if (random_.draw_bool(0.5)) {
     text = format_late_insertion(kLateValue, row.timestamp - 1);
@@ -285,11 +302,11 @@ Task<> AliasRefresh::send_late_write(size_t node) {
                        kAlias, row.timestamp - 1, kLongTimeout, row.partition,
                        random_.draw_bool(0.5) ? "=" : ">=", item);
   }
-  if (random_.draw_bool(0.3)) {
+  if (text.contains(';') || random_.draw_bool(0.3)) {
     text = fmt::format("BEGIN BATCH {}; {}; APPLY BATCH", text,
                        start_insertion((row.partition + 1) % kPartitionCount));
   }
-  const Result<ByteBuffer> reply = co_await send_query(node, text);
+  const Result<ByteBuffer> reply = co_await send_write(node, text);
   log_debug("{} through node{}: {}", text, node, reply ? "acknowledged" : reply.error().message);
 }
 
@@ -306,7 +323,7 @@ Task<bool> AliasRefresh::send_read(size_t node, std::optional<int> partition) {
   for (int index = 0; index < kPartitionCount; ++index) {
     if (partition.value_or(index) != index) continue;
     const auto entry = values.find({index, kVersionItem});
-    versions.insert(entry == values.end() ? -1 : entry->second);
+    versions.insert(entry == values.end() ? -1 : entry->second.value);
   }
   const auto allowed_versions = std::span(selected_versions_).subspan(first_switch_index);
   if (versions.size() != 1 || std::ranges::count(allowed_versions, *versions.begin()) == 0) {
@@ -320,9 +337,15 @@ Task<bool> AliasRefresh::send_read(size_t node, std::optional<int> partition) {
     const auto entry = values.find({row.partition, item});
     const bool is_absent = entry == values.end();
     const bool is_lost = row.state == RowState::present && rows_[item].state == RowState::present;
-    if (is_absent ? is_lost : row.state == RowState::deleted || entry->second != item) {
+    if (is_absent ? is_lost : row.state == RowState::deleted || entry->second.value != item) {
       report_violation(node, fmt::format("item {} of version {} is {}", item, *versions.begin(),
                                          is_absent ? "lost" : "deleted or has another value"));
+    }
+    if (is_absent || !is_lost) continue;
+    const int size = entry->second.list_size;
+    if (size != 1 && (size != 2 || *versions.begin() >= row.first_loaded_version)) {
+      report_violation(node, fmt::format("the list of item {} of version {} has {} elements", item,
+                                         *versions.begin(), size));
     }
   }
   co_return true;
@@ -350,6 +373,12 @@ Task<Result<ByteBuffer>> AliasRefresh::send_prepared_read(size_t node, int parti
   }
   read_statement_id_ = id;
   co_return co_await send_execution();
+}
+
+Task<Result<ByteBuffer>> AliasRefresh::send_write(size_t node, std::string text) const {
+  using enum ConsistencyLevel;
+  const ConsistencyLevel level = draw_element(random_, {quorum, local_quorum, one, local_one});
+  return send_frame(node, make_frame(protocol::QueryRequest{text, {.consistency = level}}));
 }
 
 Task<Result<ByteBuffer>> AliasRefresh::send_query(size_t node, std::string text,

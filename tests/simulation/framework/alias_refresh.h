@@ -11,7 +11,8 @@ class FaultInjector;
 // Refreshes an alias as the manual describes it, while clients insert, delete and read rows through
 // it. Each table is loaded from a QUORUM read of the previous one, and has a row with its version.
 // Late writes are dated before the last acknowledged write of their row, so they must have no
-// effect. Most steps run while some nodes are stale, and have requests in flight.
+// effect. Writes have any consistency level, and some append to a list or have a TTL. Most steps
+// run while some nodes are stale, and have requests in flight.
 class AliasRefresh {
  public:
   AliasRefresh(FaultInjector& faults, SimulatedCluster& cluster, const Settings& settings);
@@ -30,6 +31,7 @@ class AliasRefresh {
     std::string statement;  // Empty for the load of `version`.
     int version = 0;
     bool selects_version = false;  // The alias reads `version` afterwards.
+    bool adds_table = false;
   };
   // A row is inserted once, and may be deleted after its insertion was acknowledged.
   enum class RowState : uint8_t { inserting, present, deleting, deleted };
@@ -38,6 +40,9 @@ class AliasRefresh {
     int64_t timestamp = 0;
     int64_t deletion_timestamp = 0;
     RowState state = RowState::inserting;
+    // The insertion was acknowledged before this version and the later ones were added. Only in
+    // earlier ones may both the load and the insertion have stored the element of the row's list.
+    int first_loaded_version = INT32_MAX;
   };
 
   void plan_refresh();
@@ -54,6 +59,7 @@ class AliasRefresh {
   // Reads all partitions if `partition` is nothing.
   Task<bool> send_read(size_t node, std::optional<int> partition);
   Task<Result<ByteBuffer>> send_prepared_read(size_t node, int partition);
+  Task<Result<ByteBuffer>> send_write(size_t node, std::string text) const;
   Task<Result<ByteBuffer>> send_query(size_t node, std::string text,
                                       std::optional<int64_t> timestamp = {}) const;
   Task<Result<ByteBuffer>> send_frame(size_t node, ByteBuffer frame) const;
@@ -66,6 +72,7 @@ class AliasRefresh {
   Random& random_;
   std::deque<Step> steps_;
   int planned_version_count_ = 0;
+  int max_added_version_ = 0;  // Of the started steps.
   // The versions that started steps select, of which the first `confirmed_switch_count_` succeeded.
   std::vector<int> selected_versions_;
   size_t confirmed_switch_count_ = 0;

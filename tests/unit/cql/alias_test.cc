@@ -1,5 +1,8 @@
+#include "model/alias.h"
+
 #include <gmock/gmock.h>
 
+#include "model/partition_writer.h"
 #include "model/schema_change.h"
 #include "unit/cql/query_fixture.h"
 
@@ -128,6 +131,55 @@ TEST_F(AliasStatementTest, ColumnIsAddedToTheReadTableLastAndDroppedThereFirst) 
   EXPECT_EQ(select_rows("SELECT n FROM v2"), "5");
   expect_refusal("ALTER TABLE v2 DROP n", "table v2 must have the column n int");
   execute_statements({"ALTER TABLE v1 DROP n", "ALTER TABLE v2 DROP n"});
+}
+
+TEST_F(AliasStatementTest, DroppedColumnReturnsOnlyWithoutItsValuesInOtherTables) {
+  execute_statements({"INSERT INTO a (k, c, v) VALUES (1, 1, 'dropped')", "ALTER TABLE v1 DROP v"});
+  expect_refusal("ALTER TABLE v1 ADD v text", "first drop the column from v2");
+  execute_statements({"ALTER TABLE v2 DROP v", "ALTER TABLE v2 ADD v text",
+                      "ALTER TABLE v1 ADD v text", "ALTER ALIAS a FOR v2 ALSO WRITE v1"});
+  EXPECT_EQ(select_rows("SELECT k, v FROM a"), "1 null");
+  // A table that is added again is empty.
+  execute_statements({"ALTER TABLE v2 DROP v", "ALTER ALIAS a FOR v2", "ALTER TABLE v2 ADD v text",
+                      "TRUNCATE v1", "ALTER ALIAS a FOR v2 ALSO WRITE v1"});
+}
+
+TEST_F(AliasStatementTest, AddsOnlyAnEmptyTable) {
+  constexpr std::string_view kAddTable = "ALTER ALIAS a FOR v1 ALSO WRITE v2";
+  for (const std::string_view write :
+       {"INSERT INTO a (k, c) VALUES (1, 1)", "DELETE FROM a WHERE k = 1"}) {
+    execute_statements({write, kAddTable, "ALTER ALIAS a FOR v1"});
+    expect_refusal(kAddTable, "TRUNCATE test.v2");
+    execute_statements({"DROP ALIAS a"});
+    expect_refusal("CREATE ALIAS a FOR v1 ALSO WRITE v2", "TRUNCATE test.v2");
+    execute_statements({"CREATE ALIAS a FOR v1", "TRUNCATE v2", kAddTable});
+  }
+}
+
+// The commit log of the node admits a mutation of about 760 KiB.
+TEST_F(AliasStatementTest, LoggedBatchHasTheSameSizeLimitWithTwoTables) {
+  std::string batch = "BEGIN BATCH ";
+  for (int key = 0; key < 8; ++key) {
+    batch += fmt::format("INSERT INTO a (k, c, v) VALUES ({}, 1, '{}'); ", key,
+                         std::string(64_KiB, 'v'));
+  }
+  EXPECT_OK(send_query(batch + "APPLY BATCH"));
+  EXPECT_EQ(select_rows("SELECT count(*) FROM v2"), "8");
+}
+
+TEST_F(AliasStatementTest, MutationFromBeforeANewFieldFitsTheTables) {
+  execute_statements({"CREATE TYPE point (x int)", "ALTER TABLE v2 ADD p list<frozen<point>>",
+                      "ALTER TABLE v1 ADD p list<frozen<point>>"});
+  const auto get_table = [&](std::string_view name) {
+    return *get_metadata()->get_schema().find_table("test", name);
+  };
+  const TableSchema old_table = get_table("v1");
+  Cell cell{.column_id = old_table.find_column("p")->id, .liveness = {1}, .path = "path"};
+  ByteBuffer partition;
+  append_header(partition, {}, {&cell, 1});
+  execute_statements({"ALTER TYPE point ADD y int"});
+  EXPECT_TRUE(convert_column_ids(old_table, get_table("v2"), partition).has_all_columns);
+  EXPECT_FALSE(convert_column_ids(get_table("v1"), old_table, partition).has_all_columns);
 }
 
 TEST_F(AliasStatementTest, FollowsANewFieldOfAUserType) {

@@ -272,6 +272,7 @@ TEST_F(LateWriteTest, DeletionFromAFastClockHidesWritesUntilItsTimestamp) {
                       "INSERT INTO a (k, c) VALUES (1, 1)", "INSERT INTO a (k, c) VALUES (2, 2)"});
   EXPECT_EQ(select_rows("SELECT k FROM a"), "2");
   EXPECT_THAT(execute_refused("ALTER ALIAS a FOR v2"), HasSubstr("100 more seconds"));
+  EXPECT_FALSE(send_query("ALTER ALIAS a FOR v2", {.default_timestamp = future_time + 1}));
   simulation_.run_for(100s);
   execute_statements({"ALTER ALIAS a FOR v2", "INSERT INTO a (k, c) VALUES (1, 3)"});
   EXPECT_EQ(select_rows("SELECT c FROM a WHERE k = 1"), "3");

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "model/partition_writer.h"
+#include "unit/cql/query_fixture.h"
+
 namespace widecore::cql {
 namespace {
 
@@ -32,6 +35,37 @@ TEST(StoredBatchTest, RecordWithoutAliasesIsCompatibleInBothDirections) {
 
   const ByteBuffer value = serialize(batch);
   EXPECT_EQ(serialize(deserialize<EarlierBatch>(value).value()).view(), earlier_value.view());
+}
+
+using BatchEncodingTest = QueryTest;
+
+TEST_F(BatchEncodingTest, CopiesOfAnAliasShareOnePartitionAfterTheUpgrade) {
+  execute_statements({"CREATE TABLE v1 (k int PRIMARY KEY, b text)", "ALTER TABLE v1 ADD a text",
+                      "CREATE TABLE v2 (k int PRIMARY KEY, a text, b text)",
+                      "CREATE TABLE v3 (k int PRIMARY KEY, a text, b text)"});
+  Schema schema = get_metadata()->get_schema();
+  const std::string large_value(10_KiB, 'v');
+  StoredBatch batch;
+  for (const std::string_view name : {"v1", "v2", "v3"}) {
+    const TableSchema& table = *schema.find_table("test", name);
+    // The third table also gets an overriding item.
+    std::array<Cell, 2> cells{
+        {{.column_id = table.find_column("a")->id, .liveness = {1}, .value = large_value},
+         {.column_id = table.find_column("b")->id, .liveness = {name == "v3" ? 2 : 1}}}};
+    ByteBuffer partition;
+    append_header(partition, {}, cells);
+    const Bytes bytes = batch.retain_buffer(std::move(partition));
+    batch.mutations.push_back({"test", name, table.table_id, "key", bytes, Uuid()});
+  }
+  for (const auto& [level, copy_count] : {std::pair{5, 3}, {6, 2}}) {
+    schema.feature_level = level;
+    const ByteBuffer value =
+        simulation_.run_task(machine_, [&] { return encode_batch(batch, schema); });
+    EXPECT_EQ(value.size() / large_value.size(), copy_count);
+    const Result<StoredBatch> decoded =
+        simulation_.run_task(machine_, [&] { return decode_batch(value); });
+    EXPECT_EQ(serialize(decoded.value()).view(), serialize(batch).view());
+  }
 }
 
 }  // namespace

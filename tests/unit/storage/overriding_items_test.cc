@@ -44,10 +44,10 @@ ByteBuffer add_overriding_items(Bytes write, Bytes stored) {
     ReadResult result;
     select_from_partition({.slice = {unread_ranges}, .byte_limit = 500, .now = kNow}, stored,
                           result);
-    const ByteBuffer items =
-        select_overriding_items(write, {find_min_timestamp(write), find_max_timestamp(write)},
-                                result.partition, kNow)
-            .value();
+    const TimestampRange timestamps{find_min_timestamp(write), find_max_timestamp(write)};
+    const ByteBuffer items = merge_two(
+        select_overriding_items(write, timestamps, result.partition, {kNow, kNow}).value(),
+        select_overriding_tombstone(write, timestamps.min, result.partition, kNow));
     EXPECT_TRUE(validate_partition(items));
     visit_items(parse_partition(items), [](const DataItem& item) {
       EXPECT_TRUE(item.purge_time == 0 || item.purge_time >= kNow) << item.purge_time;
@@ -87,14 +87,16 @@ TEST(OverridingItemsTest, LateWritesHaveTheSameEffectOnABackdatedCopy) {
 }
 
 TEST(OverridingItemsTest, RefusesARowWhoseColumnsTheReadHasOmitted) {
-  const auto encode_cell = [](Timestamp timestamp) {
+  const auto encode_cell = [](Timestamp timestamp, ColumnId column_id = 0) {
     return encode_changes({{.position = make_row_position(0, 0),
+                            .column_id = column_id,
                             .liveness = {timestamp},
                             .value = std::string(1000, 'v')}});
   };
   const ByteBuffer stored = omit_largest_columns(encode_cell(20), 100, kNow);
-  EXPECT_FALSE(select_overriding_items(encode_cell(10), {10, 10}, stored, kNow));
-  EXPECT_TRUE(select_overriding_items(encode_cell(30), {30, 30}, stored, kNow));
+  EXPECT_FALSE(select_overriding_items(encode_cell(10), {10, 10}, stored, {kNow, kNow}));
+  EXPECT_TRUE(select_overriding_items(encode_cell(30), {30, 30}, stored, {kNow, kNow}));
+  EXPECT_TRUE(select_overriding_items(encode_cell(10, 1), {10, 10}, stored, {kNow, kNow}));
 }
 
 }  // namespace
