@@ -9,7 +9,6 @@ from typing import Any
 
 from harness.cluster import ClusterOptions, LocalCluster, Node, create_keyspace, wait_until
 from harness.file_lease import block_opening
-from harness.known_issues import assert_promise, expect_failure
 
 
 @contextmanager
@@ -40,7 +39,6 @@ def test_blocked_snapshot_file_delays_no_flush(
     assert sorted(listing.result()) == ["copy", "first"]
 
 
-@expect_failure("the process joins the thread of the blocked call before it exits")
 def test_blocked_snapshot_file_delays_no_exit(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
@@ -50,4 +48,4 @@ def test_blocked_snapshot_file_delays_no_exit(
         process_exit = executor.submit(wait_until, lambda: not node.is_running(), "the node exits")
         has_exited = process_exit in wait([process_exit], timeout=10).done
     process_exit.result()
-    assert_promise(has_exited, "the exit waited for a file under snapshots")
+    assert has_exited, "the exit waited for a file under snapshots"

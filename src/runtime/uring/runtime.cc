@@ -151,12 +151,20 @@ Task<> run_main_task(const std::function<Task<int>()>& main_task) {
 }
 
 void stop_worker_threads(RuntimeContext& context) {
+  constexpr std::chrono::milliseconds kBackupStopTimeout = 1s;
   context.auxiliary_thread.stop_thread();
   context.resolver_thread.stop_thread();
+  for (CoreLinks& links : context.cores) links.file_thread.stop_thread();
+  // The storage of backups may never answer. A job uses the cores' objects, so none may be
+  // destroyed then.
   for (CoreLinks& links : context.cores) {
-    links.file_thread.stop_thread();
-    links.transfer_thread.stop_thread();
-    links.isolated_file_thread.get_thread().stop_thread();
+    if (links.transfer_thread.try_stop_thread(kBackupStopTimeout) &&
+        links.isolated_file_thread.get_thread().try_stop_thread(kBackupStopTimeout)) {
+      continue;
+    }
+    log_warning("exiting during a stalled request to the snapshots directory or a backup location");
+    std::fflush(nullptr);
+    std::_Exit(context.get_exit_status().value_or(EXIT_FAILURE));
   }
 }
 

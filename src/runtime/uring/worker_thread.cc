@@ -62,6 +62,7 @@ void WorkerThread::start_thread(const std::string& name, std::span<const int> cp
     started.set_value();
     handle_messages_until_stopped();
     ::operator delete(heap_anchor);
+    has_stopped_.release();
   });
   is_started.wait();
 }
@@ -82,6 +83,14 @@ void WorkerThread::stop_thread() {
   is_stopping_.store(true);
   mailbox_.notify_receiver();
   if (thread_.joinable()) thread_.join();
+}
+
+bool WorkerThread::try_stop_thread(std::chrono::milliseconds timeout) {
+  is_stopping_.store(true);
+  mailbox_.notify_receiver();
+  if (thread_.joinable() && !has_stopped_.try_acquire_for(timeout)) return false;
+  stop_thread();
+  return true;
 }
 
 Task<> WorkerClient::run_job(absl::FunctionRef<void()> job) {

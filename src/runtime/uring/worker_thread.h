@@ -4,6 +4,8 @@
 #include <sched.h>
 
 #include <atomic>
+#include <chrono>
+#include <semaphore>
 #include <span>
 #include <string>
 #include <thread>
@@ -27,6 +29,8 @@ class WorkerThread {
   void start_thread(const std::string& name, std::span<const int> cpus);
   // Handles the published messages, then joins the thread. The cores must have stopped.
   void stop_thread();
+  // The same, but returns false if a job still runs after `timeout`.
+  bool try_stop_thread(std::chrono::milliseconds timeout);
   Mailbox& get_mailbox() { return mailbox_; }
 
  private:
@@ -34,6 +38,7 @@ class WorkerThread {
 
   Mailbox mailbox_;
   std::atomic<bool> is_stopping_ = false;
+  std::binary_semaphore has_stopped_{0};
   std::thread thread_;
 };
 

@@ -1,0 +1,13 @@
+# A stalled backup directory blocked the exit
+
+**Found by** an independent model that tested backups.
+
+**Symptom.** After `SIGTERM` or `SIGURG`, the node closed its ports, and exited only when the stall ended. A stalled `snapshots` filesystem did the same.
+
+**Cause.** The runtime joined the thread of the blocked call.
+
+**Fix.** It waits for a second, and then ends the process without destructors, since the call uses their objects. The cores and the threads of the data directory have stopped by then.
+
+**Cost.** None.
+
+**Test.** `test_stalled_location_does_not_delay_the_exit` and `test_blocked_snapshot_file_delays_no_exit`.
