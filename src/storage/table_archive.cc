@@ -110,25 +110,53 @@ class ArchiveReader {
   }
 
   Task<Result<>> read_partitions(TableSnapshot version, TokenSpan window) {
-    ByteBuffer partition;
     for (TableScanner scanner(std::move(version), window);;) {
       CO_ASSIGN_OR_RETURN(const bool has_partition, co_await scanner.advance_partition());
       if (!has_partition) co_return {};
-      PartitionReader& reader = scanner.get_reader();
-      for (ByteBuffer boundary(kMinPosition); boundary.view() != kMaxPosition;) {
-        CO_ASSIGN_OR_RETURN(const MergedBlock block,
-                            co_await reader.read_block({.start = boundary}));
-        partition.clear();
-        append_header(partition, boundary.view() == kMinPosition
-                                     ? reader.get_header()
-                                     : PartitionHeader{.tombstone = reader.get_header().tombstone});
-        partition.append(block.entries);
-        const ByteBuffer start = std::exchange(boundary, ByteBuffer(block.range.end));
-        CO_RETURN_IF_ERROR(
-            co_await consume_partition_(scanner.get_key(), partition, {start, boundary}));
-        co_await yield_if_needed();
-      }
+      CO_RETURN_IF_ERROR(co_await read_partition(scanner.get_key(), scanner.get_reader()));
     }
+  }
+
+  // The boundary of a block can be the key of a deleted row. So a part never ends there inside a
+  // deleted range, but before the next row.
+  Task<Result<>> read_partition(PartitionKey key, PartitionReader& reader) {
+    ByteBuffer part;
+    EntryWriter writer(part);
+    ByteBuffer part_start(kMinPosition);
+    const auto finish_part = [&](Bytes end) -> Task<Result<>> {
+      writer.finish();
+      CO_RETURN_IF_ERROR(co_await consume_partition_(key, part, {part_start, end}));
+      part_start = ByteBuffer(end);
+      part.clear();
+      append_header(part, {.tombstone = reader.get_header().tombstone});
+      co_return {};
+    };
+    bool is_range_open = false;
+    for (ByteBuffer boundary(kMinPosition); boundary.view() != kMaxPosition;) {
+      CO_ASSIGN_OR_RETURN(const MergedBlock block, co_await reader.read_block({.start = boundary}));
+      if (part.empty()) append_header(part, reader.get_header());
+      boundary = ByteBuffer(block.range.end);
+      bool ends_with_marker = false;
+      for (EntryCursor entry(block.entries); entry.is_valid(); entry.advance()) {
+        const Tombstone tombstone = entry.get_range_tombstone();
+        ends_with_marker = !entry.is_row() && entry.get_position() == boundary.view();
+        if (!entry.is_row()) {
+          writer.append_marker(entry.get_position(), tombstone);
+          continue;
+        }
+        if (std::exchange(is_range_open, false)) {
+          const Bytes end = get_row_prefix(entry.get_position());
+          writer.append_marker(end, tombstone);
+          CO_RETURN_IF_ERROR(co_await finish_part(end));
+          writer.append_marker(end, {});
+        }
+        writer.append_encoded_rows(entry.get_bytes(), tombstone);
+      }
+      is_range_open = ends_with_marker && boundary.view() != kMaxPosition;
+      if (!is_range_open) CO_RETURN_IF_ERROR(co_await finish_part(boundary));
+      co_await yield_if_needed();
+    }
+    co_return {};
   }
 
   const ManifestTable& table_;

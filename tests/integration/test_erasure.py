@@ -151,6 +151,40 @@ def test_snapshot_on_another_filesystem_has_no_dropped_column(
     assert contents and SECRET not in contents
 
 
+def test_automatic_snapshot_keeps_no_key_of_a_deleted_range(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1))
+    [node] = cluster.nodes
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute(
+        "CREATE TABLE contacts (id int, list int, email blob, note blob,"
+        " PRIMARY KEY (id, list, email)) WITH compression = {}"
+    )
+    insert = session.prepare(
+        "INSERT INTO contacts (id, list, email, note) VALUES (0, ?, ?, ?) USING TIMESTAMP ?"
+    )
+    # Every 40th row of the deleted list is newer than the deletion.
+    rows = [
+        (number, b"%04d" % index + (b"kept" if is_kept else SECRET), bytes(1000), 1 + 2 * is_kept)
+        for number in range(3)
+        for index in range(400)
+        for is_kept in [number != 1 or index % 40 == 7]
+    ]
+    execute_concurrent_with_args(session, insert, rows)
+    node.run_admin_command("flush")
+    session.execute("DELETE FROM contacts USING TIMESTAMP 2 WHERE id = 0 AND list = 1")
+    expected_rows = select_rows(session, "SELECT * FROM contacts")
+    session.execute("TRUNCATE contacts")
+    [name] = node.wait_for_snapshots(1)
+    node.run_admin_command("erase-deleted-data")
+    assert find_files_with_secret(cluster) == []
+    node.run_admin_command("restore", "--name", name)
+    execute_concurrent_with_args(session, insert, [row for row in rows if SECRET in row[1]])
+    assert select_rows(session, "SELECT * FROM contacts") == expected_rows
+
+
 def test_erasure_reports_a_snapshot_with_a_corrupt_manifest(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
