@@ -62,6 +62,14 @@ Task<Result<>> PartitionRestorer::add_part(ByteBuffer part) {
   co_return co_await upload_buffered_parts();
 }
 
+Task<Result<>> PartitionRestorer::keep_uploads_alive() {
+  if (!partition_) co_return Result<>();
+  for (PartitionUpload& upload : partition_->uploads) {
+    CO_RETURN_IF_ERROR(co_await upload.keep_upload_alive());
+  }
+  co_return Result<>();
+}
+
 Task<Result<>> PartitionRestorer::finish_partition() {
   if (!partition_ || partition_->byte_count == 0) co_return write_status_;
   if (partition_->uploads.empty()) {

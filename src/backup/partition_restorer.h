@@ -29,6 +29,8 @@ class PartitionRestorer {
   // position. Errors: those of PartitionUpload, and of an earlier mutation.
   Task<Result<>> add_part(ByteBuffer part);
   Task<Result<>> finish_partition();
+  // Call every few seconds while the next part of a partition is awaited.
+  Task<Result<>> keep_uploads_alive();
 
   // Errors: those of a mutation.
   Task<Result<>> wait_for_writes();

@@ -37,6 +37,12 @@ Task<Result<>> PartitionUpload::add_part(Bytes part) {
   co_return co_await send_part(part, /*is_last=*/false);
 }
 
+Task<Result<>> PartitionUpload::keep_upload_alive() {
+  ByteBuffer empty_part;
+  append_header(empty_part);
+  co_return co_await send_part(empty_part, /*is_last=*/false);
+}
+
 Task<Result<>> PartitionUpload::install_partition() {
   ByteBuffer empty_part;
   append_header(empty_part);

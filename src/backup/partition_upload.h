@@ -22,6 +22,8 @@ class PartitionUpload {
   // header. Errors: not_ready: the cluster is being upgraded, or the token is moving. Also those of
   // RepairService::upload_part().
   Task<Result<>> add_part(Bytes part);
+  // The replica discards an upload that gets no part for 30 s.
+  Task<Result<>> keep_upload_alive();
   // On success, all replicas have synced the partition. Errors: those of add_part(), and of
   // RepairService::synchronize_partition().
   Task<Result<>> install_partition();

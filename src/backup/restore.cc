@@ -120,6 +120,10 @@ class FileRestorer {
          index += get_core_count()) {
       CO_RETURN_IF_ERROR(co_await restore_archive(chain[0], index));
     }
+    for (size_t index = get_core_id(); index < manifest.batch_file_sizes.size();
+         index += get_core_count()) {
+      CO_RETURN_IF_ERROR(co_await restore_batches(chain[0], index));
+    }
     co_return Result<>();
   }
 
@@ -137,6 +141,32 @@ class FileRestorer {
       }
       CO_RETURN_IF_ERROR(co_await partition_restorer_.add_part(std::move(part->partition.data)));
     }
+  }
+
+  // These mutations were read from a quorum, so they are valid for any token.
+  Task<Result<>> restore_batches(const Snapshot& snapshot, size_t file_index) {
+    CO_ASSIGN_OR_RETURN(auto file,
+                        co_await SnapshotFile<SnapshotBatchRecord>::open(snapshot, file_index));
+    while (!file.is_at_end()) {
+      const uint64_t previous_offset = file.get_offset();
+      CO_ASSIGN_OR_RETURN(SnapshotBatchRecord record, co_await file.read_next_record());
+      for (auto& [table_id, key, partition] : record.mutations) {
+        co_await yield_if_needed();
+        const auto entry = targets_.find(table_id);
+        if (entry == targets_.end() || is_ignored_key(*entry->second.source, key)) continue;
+        CO_RETURN_IF_ERROR(validate_partition(partition));
+        partition_restorer_.begin_partition(*entry->second.table, entry->second.converter,
+                                            std::move(key));
+        CO_RETURN_IF_ERROR(co_await partition_restorer_.add_part(std::move(partition)));
+        CO_RETURN_IF_ERROR(co_await partition_restorer_.finish_partition());
+      }
+      co_await progress_.add_bytes(file.get_offset() - previous_offset);
+    }
+    co_return Result<>();
+  }
+
+  static bool is_ignored_key(const TableSchema& source, Bytes key) {
+    return !are_legacy_keys_read(source.legacy_key_stage) && normalize_legacy_key(source, key);
   }
 
   Task<Result<>> restore_archive(const Snapshot& snapshot, size_t archive_index) {
@@ -171,10 +201,7 @@ class FileRestorer {
     const RestoreTarget& target = entry->second;
     const Token token = compute_token(key);
     if (target.origin && target.origin->is_foreign_token(target.source->keyspace, token)) return;
-    if (!are_legacy_keys_read(target.source->legacy_key_stage) &&
-        normalize_legacy_key(*target.source, key)) {
-      return;
-    }
+    if (is_ignored_key(*target.source, key)) return;
     if (target.origin && !target.includes_damaged_spans &&
         target.origin->is_damaged_token(target.source->keyspace, token,
                                         target.source_replication_factor)) {

@@ -145,6 +145,17 @@ bool have_keys_moved_between(const std::map<NodeId, Contribution>& restored) {
          std::ranges::any_of(restored, have_legacy_keys_moved, get_stage);
 }
 
+bool may_have_partial_batches(const std::map<NodeId, Contribution>& restored) {
+  std::set<uint64_t> holds;
+  bool has_batches = false;
+  for (const auto& [node_id, contribution] : restored) {
+    const SnapshotOrigin& origin = *contribution.origin;
+    if (origin.hold_change_count != 0) holds.insert(origin.hold_change_count);
+    has_batches |= origin.batch_keyspaces.contains(contribution.table->source_keyspace);
+  }
+  return has_batches && (holds.size() > 1 || holds.contains(SnapshotOrigin::kMissingHold));
+}
+
 // Whether `snapshot` may lack a tombstone of `span` that is dated `time` or later. Before
 // manifest version 5, a snapshot by command omitted what was purged until its `assumed_end_time`.
 bool may_have_purged(const Contribution& snapshot, TokenSpan span, int64_t time,
@@ -249,8 +260,9 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
   coverage.outdated_snapshots = co_await list_outdated_snapshots(
       all_contributions, restored, coverage.backup_microseconds, target);
   coverage.has_moved_keys = have_keys_moved_between(restored);
-  if (coverage.has_moved_keys || !coverage.partial_columns.empty() ||
-      !coverage.outdated_snapshots.empty()) {
+  coverage.has_partial_batches = may_have_partial_batches(restored);
+  if (coverage.has_moved_keys || coverage.has_partial_batches ||
+      !coverage.partial_columns.empty() || !coverage.outdated_snapshots.empty()) {
     coverage.state = State::incomplete;
   }
   const HoldersByFirstToken parts = co_await divide_ring(restored);

@@ -27,7 +27,8 @@ struct RestoreCoverage {
   std::vector<std::string> partial_columns;
   // Restored snapshots that may hold data whose deletion was purged before another one read it.
   std::vector<std::string> outdated_snapshots;
-  bool has_moved_keys = false;  // An upgrade moved legacy keys between two of the snapshots.
+  bool has_moved_keys = false;       // An upgrade moved legacy keys between two of the snapshots.
+  bool has_partial_batches = false;  // It may have: the snapshots did not share a BackupHold.
   std::string backup_name;
   // The state refers to the writes before this time, at which the first snapshot started.
   int64_t backup_microseconds = 0;

@@ -2,6 +2,7 @@
 
 #include "backup/backup_context.h"
 #include "backup/dropped_tables.h"
+#include "backup/snapshot_batches.h"
 #include "backup/snapshot_format.h"
 #include "backup/snapshot_horizons.h"
 #include "base/logging.h"
@@ -209,7 +210,7 @@ Task<Result<>> check_data_was_stable(BackupContext& context,
   co_return Result<>();
 }
 
-// Writes everything but the manifest, and sets its file sizes.
+// Writes the data files and the index files, and sets their sizes in the manifest.
 Task<Result<>> write_content_files(BackupContext& context, Snapshot& snapshot, const Snapshot* base,
                                    LostSpanPolicy policy, ProgressCounter& progress) {
   SnapshotManifest& manifest = snapshot.manifest;
@@ -225,7 +226,7 @@ Task<Result<>> write_content_files(BackupContext& context, Snapshot& snapshot, c
     manifest.data_file_sizes.push_back(sizes->first);
     manifest.index_file_sizes.push_back(sizes->second);
   }
-  co_return co_await write_schema_script(snapshot);
+  co_return Result<>();
 }
 
 // Writes everything but the manifest, and sets its archives.
@@ -297,12 +298,15 @@ Task<Result<>> copy_table_rows(BackupContext& context, Snapshot& snapshot, Table
   CO_RETURN_IF_ERROR(
       co_await check_space_for_copy(get_parent_directory(snapshot.directory), sstable_bytes));
   ProgressCounter progress;
-  const Result<> result =
+  Result<> result =
       co_await write_content_files(context, snapshot, nullptr, LostSpanPolicy::fail, progress);
-  if (result || result.error().code != ErrorCode::corruption) co_return result;
-  snapshot.manifest.origin->is_intact = false;
-  co_return co_await write_content_files(context, snapshot, nullptr, LostSpanPolicy::ignore,
-                                         progress);
+  if (!result && result.error().code == ErrorCode::corruption) {
+    snapshot.manifest.origin->is_intact = false;
+    result =
+        co_await write_content_files(context, snapshot, nullptr, LostSpanPolicy::ignore, progress);
+  }
+  if (!result) co_return result;
+  co_return co_await write_schema_script(snapshot);
 }
 
 // Writes the data file that has the index of the archive, and returns its size.
@@ -514,9 +518,17 @@ Task<Result<SnapshotSummary>> create_snapshot(BackupContext& context,
   record_former_horizons(context, manifest.schema, origin);
   co_await record_delivered_times(context, origin, start_time.has_value());
   ProgressCounter progress(request.report_progress);
-  Result<> result = co_await write_content_files(context, snapshot, base ? &*base : nullptr,
-                                                 LostSpanPolicy::fail, progress);
+  SnapshotBatches batches(context, snapshot, request.name.value_or(""),
+                          request.allows_stale_schema);
+  Task<Result<>> write = write_content_files(context, snapshot, base ? &*base : nullptr,
+                                             LostSpanPolicy::fail, progress);
+  // Without the metadata quorum there is no hold, and the snapshot is not intact anyway.
+  if (caught_up) write = batches.write_files(std::move(write), progress);
+  Result<> result = co_await std::move(write);
   co_await run_on_all_cores([&] { context.get_services().purge_gate.unfreeze_horizons(); });
+  // A replica stores the cells of a column that it does not know yet.
+  if (result && !request.allows_stale_schema)
+    result = co_await services.cluster.catch_up_with_log();
   // Compaction may have used floors that were raised during the snapshot.
   if (is_feature_enabled(manifest.schema, Feature::timestamp_floors)) {
     const Schema& schema = context.get_services().cluster.get_metadata()->get_schema();
@@ -525,6 +537,11 @@ Task<Result<SnapshotSummary>> create_snapshot(BackupContext& context,
   if (result)
     result = co_await check_data_was_stable(context, dropped_tables, *metadata, loss_count,
                                             manifest.schema);
+  if (result) {
+    result = update_saved_columns(services.cluster.get_metadata()->get_schema(), manifest.schema,
+                                  "the snapshot");
+  }
+  if (result) result = co_await write_schema_script(snapshot);
   if (result) result = co_await write_snapshot_manifest(snapshot);
   CO_RETURN_IF_ERROR(co_await remove_if_failed(std::move(result), directory));
   co_return SnapshotSummary{directory, progress.get_byte_count()};

@@ -19,7 +19,8 @@ struct SnapshotRequest {
   TableSelection selection;
   std::optional<std::string> base_name;  // Makes the snapshot incremental.
   ProgressListener report_progress;
-  // Without the metadata quorum, the snapshot is then marked as not intact instead of failing.
+  // Without the metadata quorum, or a quorum of the batch logs, the snapshot is then marked instead
+  // of failing.
   bool allows_stale_schema = false;
 };
 

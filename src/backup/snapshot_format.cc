@@ -11,7 +11,7 @@
 namespace widecore::backup {
 namespace {
 
-constexpr RecordFormat kManifestFormat{"WCSNAPMF", 6};
+constexpr RecordFormat kManifestFormat{"WCSNAPMF", 7};
 // One sync of a whole file could occupy the disk for seconds.
 constexpr uint64_t kSyncStepBytes = 8_MiB;
 constexpr size_t kMaxNameSize = 200;
@@ -132,9 +132,12 @@ Task<Result<>> SnapshotFile<Record>::append_record(Record record) {
   record.file_id = file_id_;
   const ByteBuffer sealed = seal_record(Record::kFormat, record);
   if (sealed.size() > kMaxRecordSize) {
+    std::string source = "a logged batch";
+    if constexpr (requires { record.table_id; })
+      source = fmt::format("table id {}", record.table_id);
     co_return make_error(ErrorCode::invalid_argument,
-                         "table id {} has a row of about {} bytes; a snapshot's limit is {}",
-                         record.table_id, sealed.size(), kMaxRecordSize);
+                         "{} has a row of about {} bytes; a snapshot's limit is {}", source,
+                         sealed.size(), kMaxRecordSize);
   }
   AlignedBuffer buffer(get_padded_size(sealed.size()));
   store_little_endian<uint32_t>(buffer.data(), sealed.size());
@@ -167,10 +170,14 @@ Task<Result<Record>> SnapshotFile<Record>::read_next_record() {
 
 template class SnapshotFile<SnapshotRecord>;
 template class SnapshotFile<SnapshotIndexRecord>;
+template class SnapshotFile<SnapshotBatchRecord>;
 
 Task<Result<>> check_data_files(const Snapshot& snapshot) {
   for (size_t index = 0; index < snapshot.manifest.data_file_sizes.size(); ++index) {
     CO_RETURN_IF_ERROR(co_await SnapshotFile<SnapshotRecord>::open(snapshot, index));
+  }
+  for (size_t index = 0; index < snapshot.manifest.batch_file_sizes.size(); ++index) {
+    CO_RETURN_IF_ERROR(co_await SnapshotFile<SnapshotBatchRecord>::open(snapshot, index));
   }
   for (size_t index = 0; index < snapshot.manifest.archives.size(); ++index) {
     CO_RETURN_IF_ERROR(co_await storage::check_archive_files(snapshot.manifest.archives[index],

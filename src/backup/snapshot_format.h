@@ -26,7 +26,10 @@ struct SnapshotManifest {
   std::string base_name;
   // From version 3 on, by core. A snapshot that has them has no data files and no index files.
   std::vector<storage::ManifestTable> archives;
-  WIDECORE_FIELDS(schema, data_file_sizes, origin, index_file_sizes, base_id, base_name, archives)
+  // From version 7 on, by core. It is empty if the keyspaces have had no logged batch.
+  std::vector<uint64_t> batch_file_sizes;
+  WIDECORE_FIELDS(schema, data_file_sizes, origin, index_file_sizes, base_id, base_name, archives,
+                  batch_file_sizes)
 };
 
 struct Snapshot {
@@ -61,6 +64,23 @@ struct SnapshotIndexRecord {
   WIDECORE_FIELDS(table_id, partition_hashes, file_id)
 };
 
+// Mutations of logged batches, in no order, also for the ranges of other nodes.
+struct SnapshotBatchRecord {
+  static constexpr RecordFormat kFormat{"WCSNAPBT", 1};
+  static constexpr std::string_view kFileExtension = "batches";
+  static constexpr auto kFileSizes = &SnapshotManifest::batch_file_sizes;
+
+  struct Mutation {
+    TableId table_id;
+    std::string key;
+    ByteBuffer partition;
+    WIDECORE_FIELDS(table_id, key, partition)
+  };
+  std::vector<Mutation> mutations;
+  uint64_t file_id = 0;
+  WIDECORE_FIELDS(mutations, file_id)
+};
+
 std::string get_snapshots_directory(const std::string& data_directory);
 // Errors: invalid_argument: `name` is not 1 to 200 letters, digits, dashes and underscores.
 Result<std::string> get_snapshot_directory(const std::string& data_directory,
@@ -73,12 +93,12 @@ Task<Result<>> write_snapshot_manifest(const Snapshot& snapshot);
 Task<Result<Snapshot>> load_snapshot(std::string data_directory, std::string name);
 // Like load_snapshot(), for a directory with any name.
 Task<Result<Snapshot>> load_snapshot_directory(std::string directory);
-// Fails unless each data file and SSTable has the size that the manifest lists.
+// Fails unless each data file, batch file and SSTable has the size that the manifest lists.
 Task<Result<>> check_data_files(const Snapshot& snapshot);
 // Omits the snapshots that cannot be loaded.
 Task<Result<std::vector<Snapshot>>> load_all_snapshots(std::string data_directory);
 
-// A sequence of SnapshotRecord or of SnapshotIndexRecord, ascending by table id and token.
+// A sequence of one of the records above. Data and index records ascend by table id and token.
 template <typename Record>
 class SnapshotFile {
  public:

@@ -46,6 +46,7 @@ Result<Schema> select_tables(const Schema& schema, const TableSelection& selecti
   selected.roles = std::make_shared<RoleMap>();
   selected.service_levels.clear();
   selected.restore_claims = std::make_shared<RestoreClaims>();
+  selected.backup_holds.clear();
   if (!selection.is_explicit()) return selected;
   if (selection.keyspace && schema.find_keyspace(*selection.keyspace) == nullptr) {
     return make_error(ErrorCode::not_found, "{} has no keyspace '{}'", schema_description,
@@ -110,6 +111,28 @@ Result<> check_schema_was_stable(const Schema& current_schema, const Schema& sel
                           format_table_name(*table), column.name, operation);
       }
     }
+  }
+  return {};
+}
+
+Result<> update_saved_columns(const Schema& current_schema, Schema& selected_schema,
+                              std::string_view operation) {
+  for (auto& [keyspace_name, keyspace] : selected_schema.keyspaces) {
+    const KeyspaceSchema* current_keyspace = current_schema.find_keyspace(keyspace_name);
+    if (current_keyspace == keyspace.get()) continue;
+    KeyspaceSchema copy = *keyspace;
+    for (auto& [name, table] : copy.tables) {
+      if (name == kBatchLogTableName) continue;
+      RETURN_IF_ERROR(check_table_is_unchanged(current_schema, *table, operation));
+      const TableSchema& current_table = *current_keyspace->tables.at(name);
+      TableSchema updated_table = *table;
+      updated_table.columns = current_table.columns;
+      updated_table.static_count = current_table.static_count;
+      updated_table.next_column_id = current_table.next_column_id;
+      table = std::make_shared<TableSchema>(std::move(updated_table));
+    }
+    if (current_keyspace != nullptr) copy.user_types = current_keyspace->user_types;
+    keyspace = std::make_shared<KeyspaceSchema>(std::move(copy));
   }
   return {};
 }

@@ -15,7 +15,9 @@ struct TableSelection {
   std::optional<std::string> keyspace;
   // Comma-separated names, each KEYSPACE.TABLE, or TABLE if `keyspace` is given.
   std::optional<std::string> tables;
+  WIDECORE_FIELDS(keyspace, tables)
 
+  bool operator==(const TableSelection&) const = default;
   bool is_explicit() const { return keyspace || tables; }
 };
 
@@ -36,6 +38,12 @@ std::string format_table_name(const TableSchema& table);
 // fit the saved schema. Errors: conflict.
 Result<> check_schema_was_stable(const Schema& current_schema, const Schema& selected_schema,
                                  std::string_view operation);
+
+// Gives the tables of `selected_schema` their columns and user types of `current_schema`. Call it
+// after the last read, with the committed schema, because a saved statement may have written a
+// later column or field. Errors: those of check_table_is_unchanged().
+Result<> update_saved_columns(const Schema& current_schema, Schema& selected_schema,
+                              std::string_view operation);
 
 // Returns the statements that create the objects of `schema`. An alias gets only its read table:
 // its tables are saved at different moments, so a switch between them would lose writes.

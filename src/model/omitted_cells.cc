@@ -150,15 +150,20 @@ ByteBuffer omit_largest_columns(Bytes partition, size_t max_size, WallSeconds no
   return output;
 }
 
-ByteBuffer remove_placeholders(ByteBuffer partition) {
+bool has_placeholders(Bytes partition) {
   const PartitionView view = parse_partition(partition);
-  bool needs_removal = has_placeholder(CellCursor(view.header.static_cells));
-  for (EntryCursor entry(view.entries); !needs_removal && entry.is_valid(); entry.advance()) {
-    needs_removal = entry.is_row() && has_placeholder(entry.get_row().get_cells());
+  bool is_found = has_placeholder(CellCursor(view.header.static_cells));
+  for (EntryCursor entry(view.entries); !is_found && entry.is_valid(); entry.advance()) {
+    is_found = entry.is_row() && has_placeholder(entry.get_row().get_cells());
   }
-  if (!needs_removal) return partition;
+  return is_found;
+}
+
+ByteBuffer remove_placeholders(ByteBuffer partition) {
+  if (!has_placeholders(partition)) return partition;
   return transform_partition(
-      view, {[](Cell& cell) { return !is_placeholder(cell); }, std::identity(), std::identity()});
+      parse_partition(partition),
+      {[](Cell& cell) { return !is_placeholder(cell); }, std::identity(), std::identity()});
 }
 
 std::vector<OmittedColumn> list_omitted_columns(CellCursor cells, WallSeconds now) {

@@ -23,6 +23,7 @@ inline bool is_placeholder(const Cell& cell) {
 // to reach about `max_size` bytes. Each row stays live or dead at `now`.
 ByteBuffer omit_largest_columns(Bytes partition, size_t max_size, WallSeconds now);
 
+bool has_placeholders(Bytes partition);
 // Returns the part of `partition` that may be written to a replica.
 ByteBuffer remove_placeholders(ByteBuffer partition);
 

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/serialization.h"
 #include "base/uuid.h"
+#include "model/backup_holds.h"
 #include "model/cql_type.h"
 #include "model/ids.h"
 #include "model/placement.h"
@@ -149,8 +150,9 @@ struct Schema {
   std::shared_ptr<const TimestampFloors> timestamp_floors = std::make_shared<TimestampFloors>();
   ServiceLevelMap service_levels{};
   std::shared_ptr<const RestoreClaims> restore_claims = std::make_shared<RestoreClaims>();
+  BackupHolds backup_holds{};
   WIDECORE_FIELDS(keyspaces, version, change_count, next_table_id, roles, type_history,
-                  feature_level, timestamp_floors, service_levels, restore_claims)
+                  feature_level, timestamp_floors, service_levels, restore_claims, backup_holds)
 
   // Each returns nullptr if the object does not exist.
   const Role* find_role(std::string_view name) const;

@@ -308,6 +308,26 @@ class SchemaEditor {
     return {};
   }
 
+  // A new hold is a change of every batch log, so that their replicas refuse to confirm an older
+  // schema.
+  Result<void> apply_change(const BackupHoldChange& change) {
+    if (!is_feature_enabled(schema_, Feature::backup_holds)) {
+      return make_error(ErrorCode::invalid_argument, "a backup needs an upgrade of all nodes");
+    }
+    ASSIGN_OR_RETURN(const bool is_added,
+                     apply_backup_hold_change(schema_.backup_holds, change, schema_.change_count));
+    if (!is_added) return {};
+    // open_keyspace() replaces the entries.
+    const auto old_keyspaces = schema_.keyspaces;
+    for (const auto& [name, keyspace] : old_keyspaces) {
+      const auto log = keyspace->tables.find(kBatchLogTableName);
+      if (log == keyspace->tables.end()) continue;
+      RETURN_IF_ERROR(open_keyspace(name, ErrorCode::internal));
+      store_table(*log->second);
+    }
+    return {};
+  }
+
   // Call after apply_change() has succeeded.
   Result<void> finish_change() { return keyspace_ ? refresh_aliases(*keyspace_) : Result<>(); }
 

@@ -148,7 +148,7 @@ using SchemaChange =
     std::variant<CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AlterTable, DropTable,
                  TruncateTable, CreateType, AlterType, DropType, RoleChange, FloorChange,
                  SetLegacyKeyStage, CreateAlias, AlterAlias, DropAlias, ServiceLevelChange,
-                 SetMissedTimestamp, RestoreClaimChange>;
+                 SetMissedTimestamp, RestoreClaimChange, BackupHoldChange>;
 
 // Whether a column of `table` has the user type, at any depth.
 bool has_user_type(const TableSchema& table, std::string_view type_name);

@@ -53,6 +53,8 @@ TableChange classify_changes_since(const Schema& old_schema, const TableSchema& 
   const TableChange minimum =
       table.version == old_schema.change_count + 1 ? TableChange::none : TableChange::extension;
   const auto old_table = old_schema.find_table(table.keyspace, table.name);
+  // A new version of a batch log announces a BackupHold.
+  if (old_table && table.name == kBatchLogTableName) return TableChange::extension;
   return old_table ? std::max(minimum, classify_table_change(*old_table, table)) : minimum;
 }
 

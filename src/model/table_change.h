@@ -9,7 +9,8 @@ enum class TableChange : uint8_t {
   // No request has another meaning: only the comment, gc_grace_seconds or tuning options differ.
   none,
   // Columns or fields were added. The request would not read them, or would misread their values. A
-  // new LegacyKeyStage counts too, and so does a change of an alias of the table.
+  // new LegacyKeyStage counts too, and so does a change of an alias of the table, and a BackupHold
+  // for a batch log.
   extension,
   // Columns were dropped.
   removal,

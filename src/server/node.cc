@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "backup/backup_context.h"
+#include "backup/backup_hold.h"
 #include "backup/cluster/segment_job.h"
 #include "backup/dropped_tables.h"
 #include "backup/erasure_notice.h"
@@ -319,6 +320,7 @@ Task<Result<>> Node::start() {
   CO_RETURN_IF_ERROR(co_await join_ring());
   restore_ledger_ = std::make_unique<backup::RestoreLedger>(*backup_context_);
   backup::register_segment_handlers(*backup_context_);
+  backup::start_hold_expiry(*backup_context_);
   legacy_key_mover_ = std::make_unique<LegacyKeyMover>(get_services());
   create_repair_scheduler();
   register_health_handler(*this);

@@ -81,7 +81,13 @@ class S3Request(BaseHTTPRequestHandler):
             prefix = urllib.parse.parse_qs(url.query).get("prefix", [""])[0]
             paths = [key.removeprefix(prefix) for key in list(objects) if key.startswith(prefix)]
             names = {prefix + path.split("/")[0] for path in paths if "/" in path}
-            self.send_body(200, format_listing(sorted(names)))
+            contents = "".join(
+                f"<Contents><Key>{key}</Key><Size>{len(content)}</Size></Contents>"
+                for key, content in list(objects.items())
+                if key.startswith(prefix) and "/" not in key.removeprefix(prefix)
+            )
+            suffix = f"{contents}<IsTruncated>false</IsTruncated>"
+            self.send_body(200, format_listing(sorted(names), suffix))
         elif (content := objects.get(self.key)) is not None:
             self.send_body(200, content)
         else:

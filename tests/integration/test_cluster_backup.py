@@ -1,10 +1,8 @@
 """`widecore backup`, with a directory and with an S3 server."""
 
-import json
 import signal
 import socket
 import ssl
-import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -16,12 +14,16 @@ import pytest
 from cassandra import Unauthorized
 from cassandra.auth import PlainTextAuthProvider
 
+from harness.backups import (
+    get_backup_error,
+    list_arguments,
+    run_backup_command,
+    start_backup_command,
+)
 from harness.certificates import create_certificate, write_secret
 from harness.cluster import (
-    BINARY,
     ClusterOptions,
     LocalCluster,
-    Node,
     create_keyspace,
     run_widecore,
     select_rows,
@@ -43,27 +45,6 @@ StartCluster = Callable[[ClusterOptions], LocalCluster]
 def s3_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3Server]:
     with run_s3_server(tmp_path_factory.mktemp("s3")) as server:
         yield server
-
-
-def list_arguments(node: Node, command: str, location: str, *flags: str) -> list[str]:
-    return ["backup", "--host", node.address, command, f"--location={location}", *flags]
-
-
-def run_backup_command(node: Node, command: str, location: str, *flags: str) -> Any:
-    arguments = list_arguments(node, command, location, *flags, "--json")
-    return json.loads(run_widecore(*arguments).stdout)
-
-
-def get_backup_error(node: Node, command: str, location: str, *flags: str) -> str:
-    result = run_widecore(*list_arguments(node, command, location, *flags), check=False)
-    assert result.returncode != 0, result.stdout
-    return result.stderr
-
-
-def start_backup_command(
-    node: Node, command: str, location: str, *flags: str
-) -> subprocess.Popen[bytes]:
-    return subprocess.Popen([BINARY, *list_arguments(node, command, location, *flags)])
 
 
 @pytest.mark.parametrize("scheme", ["file", "s3"])
@@ -123,7 +104,9 @@ def test_killed_nodes_lose_no_acknowledged_write(
     flags = ("--name=monday", "--segment-bytes=4096")
 
     def wait_for_segments(count: int) -> None:
-        wait_until(lambda: len(list(directory.glob("*/*/*/index"))) >= count, "segments are saved")
+        wait_until(
+            lambda: len(list(directory.glob("*/*/*/*/index"))) >= count, "segments are saved"
+        )
 
     with WriteLoad(session) as load:
         load.wait_for_writes(20000)
@@ -257,7 +240,7 @@ def test_invalid_requests_change_nothing(start_cluster: StartCluster, tmp_path: 
     run_backup_command(node, "restore", location, "--into=ks.narrow", "--skip-missing-columns")
     assert select_rows(session, "SELECT count(*) FROM narrow") == [(100,)]
 
-    (directory / "monday/manifest").write_bytes(b"damaged")
+    next(directory.glob("monday/*/manifest")).write_bytes(b"damaged")
     assert run_backup_command(node, "list", location)["backups"][0]["state"] == "damaged"
     assert "damaged" in get_backup_error(node, "restore", location)
 

@@ -27,11 +27,12 @@ std::string BackupLocation::format_url(std::string_view name) const {
 }
 
 Task<Result<>> BackupLocation::run_request(absl::FunctionRef<Result<>()> request) {
-  const MonotonicTime deadline = get_monotonic_time() + kRetryTimeout;
+  MonotonicTime deadline = kNoDeadline;
   for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     Result<> status;
     co_await run_on_transfer_thread([&] { status = request(); });
     if (status || status.error().code != ErrorCode::unavailable) co_return status;
+    deadline = std::min(deadline, get_monotonic_time() + kRetryTimeout);
     if (get_monotonic_time() + delay >= deadline) {
       co_return make_error(ErrorCode::io_error, "{}", status.error().message);
     }
@@ -52,13 +53,13 @@ Task<Result<ByteBuffer>> BackupLocation::get_object(std::string name, size_t max
   co_return content;
 }
 
-Task<Result<std::vector<std::string>>> BackupLocation::list_directories() {
-  std::vector<std::string> names;
+Task<Result<DirectoryListing>> BackupLocation::list_directory(std::string directory) {
+  DirectoryListing listing;
   CO_RETURN_IF_ERROR(co_await run_request([&]() -> Result<> {
-    ASSIGN_OR_RETURN(names, store_->list_directories());
+    ASSIGN_OR_RETURN(listing, store_->list_directory(directory));
     return {};
   }));
-  co_return names;
+  co_return listing;
 }
 
 }  // namespace widecore::backup

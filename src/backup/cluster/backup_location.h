@@ -9,7 +9,7 @@
 namespace widecore::backup {
 
 // An ObjectStore for a core. It runs each request on the core's transfer thread, and repeats it for
-// about half a minute after transient errors. Errors of all functions: io_error.
+// about half a minute after the first transient error. Errors of all functions: io_error.
 class BackupLocation {
  public:
   // Errors: those of open_object_store().
@@ -22,7 +22,8 @@ class BackupLocation {
   Task<Result<>> put_object(std::string name, Bytes content);
   // Errors: not_found, corruption: it exceeds `max_size`.
   Task<Result<ByteBuffer>> get_object(std::string name, size_t max_size);
-  Task<Result<std::vector<std::string>>> list_directories();
+  // See ObjectStore::list_directory().
+  Task<Result<DirectoryListing>> list_directory(std::string directory);
 
   // These store a `Record` as a sealed record of Record::kFormat.
   template <typename Record>

@@ -1,10 +1,12 @@
 #include "backup/cluster/cluster_backup.h"
 
 #include <fmt/chrono.h>
-#include <fmt/ranges.h>
 
+#include "backup/backup_hold.h"
+#include "base/assert.h"
+#include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
-#include "model/features.h"
+#include "convergence/recovery/delivery_wait.h"
 #include "model/legacy_keys.h"
 #include "runtime/unix_time.h"
 
@@ -19,7 +21,10 @@ constexpr uint64_t kMinParallelSegmentBytes = 1_MiB;
 constexpr uint64_t kSegmentsPerCore = 4;
 // Unflushed data has no size, but may fill the memtables.
 constexpr uint64_t kMinSegmentCountWithData = 8;
-constexpr size_t kMaxReportedDamageCount = 20;
+constexpr uint32_t kBatchJobCount = 32;
+// A failed backup can be resumed for at least half of it.
+constexpr Duration kHoldLifetime = 2h;
+constexpr Duration kDeliveryTimeout = 1min;
 
 Task<std::map<TableId, uint32_t>> choose_segment_counts(BackupContext& context,
                                                         const Schema& schema,
@@ -51,14 +56,17 @@ Task<std::map<TableId, uint32_t>> choose_segment_counts(BackupContext& context,
   co_return counts;
 }
 
-Task<Result<BackupPlan>> make_plan(BackupContext& context, const BackupRequest& request) {
+Task<Result<BackupPlan>> make_plan(BackupContext& context, const BackupRequest& request,
+                                   cluster::VerifiedTime start_time) {
   const auto metadata = context.get_services().cluster.get_metadata();
   BackupPlan plan{
       .backup_id = get_random()(),
       .cluster_id = metadata->get_topology().cluster_id,
-      .start_microseconds = get_wall_microseconds(),
+      .start_microseconds = start_time.get_microseconds(),
       .consistency = request.consistency,
-      .object_bytes = std::min(kMaxObjectBytes, request.segment_bytes / kMinObjectsPerSegment)};
+      .object_bytes = std::min(kMaxObjectBytes, request.segment_bytes / kMinObjectsPerSegment),
+      .datacenter = metadata->get_local_node().datacenter,
+      .selection = request.selection};
   CO_ASSIGN_OR_RETURN(plan.schema,
                       select_tables(metadata->get_schema(), request.selection, "the cluster"));
   plan.schema.roles = metadata->get_schema().roles;
@@ -74,122 +82,261 @@ Task<Result<BackupPlan>> make_plan(BackupContext& context, const BackupRequest& 
   co_return plan;
 }
 
-// Without a selection, a backup is resumed although tables have been created since its start.
+// Unless it names tables, a backup is resumed although tables have been created since its start.
 Result<> check_resumption(const BackupPlan& plan, const cluster::ClusterMetadata& metadata,
                           const BackupRequest& request) {
-  if (plan.cluster_id != metadata.get_topology().cluster_id) {
-    return make_error(ErrorCode::conflict, "another cluster has started it");
-  }
   if (plan.consistency != request.consistency) {
     return make_error(ErrorCode::conflict, "it was started with the consistency level {}",
                       get_consistency_level_name(plan.consistency));
   }
-  RETURN_IF_ERROR(check_schema_was_stable(metadata.get_schema(), plan.schema, "the backup"));
+  if (plan.consistency == ConsistencyLevel::local_quorum &&
+      plan.datacenter != metadata.get_local_node().datacenter) {
+    return make_error(ErrorCode::conflict, "it reads datacenter {}, so use a node there",
+                      plan.datacenter);
+  }
+  if (plan.selection != request.selection) {
+    return make_error(ErrorCode::conflict, "it was started with keyspace='{}' and table='{}'",
+                      plan.selection.keyspace.value_or(""), plan.selection.tables.value_or(""));
+  }
+  for (const auto& table : list_tables(plan.schema)) {
+    RETURN_IF_ERROR(check_table_is_unchanged(metadata.get_schema(), *table, "the backup"));
+  }
+  if (!request.selection.tables) return {};
   ASSIGN_OR_RETURN(const Schema selected,
                    select_tables(metadata.get_schema(), request.selection, "the cluster"));
   for (const auto& table : list_tables(selected)) {
-    if (table->table_id >= plan.schema.next_table_id ||
-        plan.segment_counts.contains(table->table_id)) {
-      continue;
-    }
+    if (plan.segment_counts.contains(table->table_id)) continue;
     return make_error(ErrorCode::conflict, "it was started without table {}",
                       format_table_name(*table));
   }
   return {};
 }
 
-// Errors: not_found: the backup has no plan.
-Task<Result<BackupDescription>> describe_backup(BackupLocation& location, std::string name) {
-  Result<BackupManifest> manifest =
-      co_await location.get_record<BackupManifest>(get_manifest_name(name));
-  if (manifest) co_return BackupDescription{name, std::move(*manifest), /*is_complete=*/true};
-  if (manifest.error().code != ErrorCode::not_found) co_return std::unexpected(manifest.error());
-  CO_ASSIGN_OR_RETURN(BackupPlan plan,
-                      co_await location.get_record<BackupPlan>(get_plan_name(name)));
-  co_return BackupDescription{name, {std::move(plan)}};
-}
+// One command. Its steps are:
+//   1. Find the backup of this name that has the oldest hold, or else write a plan, acquire a hold
+//      and look again. So concurrent commands work on one backup.
+//   2. Wait until the reads of the backup find every write from before the hold.
+//   3. Save the segments of all tables.
+//   4. Save the batches that were stored or retained meanwhile.
+//   5. Confirm the hold, write the manifest, and release the hold.
+class BackupCreation {
+ public:
+  BackupCreation(BackupContext& context, BackupLocation& location, const BackupRequest& request,
+                 std::string name)
+      : context_(context), location_(location), request_(request), name_(std::move(name)) {}
 
-Task<Result<BackupPlan>> load_or_create_plan(BackupContext& context, BackupLocation& location,
-                                             const std::string& name,
-                                             const BackupRequest& request) {
-  Result<BackupDescription> existing = co_await describe_backup(location, name);
-  if (!existing) {
-    if (existing.error().code != ErrorCode::not_found) co_return std::unexpected(existing.error());
-    CO_ASSIGN_OR_RETURN(BackupPlan plan, co_await make_plan(context, request));
-    CO_RETURN_IF_ERROR(co_await location.put_record(get_plan_name(name), plan));
-    co_return plan;
+  Task<Result<BackupDescription>> create_backup() {
+    if (const Result<> status = co_await select_backup(); !status) {
+      if (hold_) co_await hold_->release_hold();
+      co_return std::unexpected(status.error());
+    }
+    const Result<> status = co_await hold_->run_with_renewals(complete_backup());
+    const bool can_resume = !status && status.error().code != ErrorCode::conflict &&
+                            status.error().code != ErrorCode::invalid_argument;
+    if (!can_resume) co_await hold_->release_hold();
+    if (status) co_return std::move(backup_);
+    if (!can_resume && co_await load_concurrent_manifest()) co_return std::move(backup_);
+    co_return make_error(status.error().code, "backup {} is incomplete: {}; {}", name_,
+                         status.error().message,
+                         can_resume ? "repeat the command with --name " + name_ + " to resume it"
+                                    : "take another one");
   }
-  if (existing->is_complete) {
-    co_return make_error(ErrorCode::already_exists, "backup {} already exists, and is complete",
-                         location.format_url(name));
-  }
-  const auto metadata = context.get_services().cluster.get_metadata();
-  if (const Result<> status = check_resumption(existing->manifest.plan, *metadata, request);
-      !status) {
-    co_return make_error(status.error().code, "the incomplete backup {} cannot be resumed: {}",
-                         location.format_url(name), status.error().message);
-  }
-  co_return std::move(existing->manifest.plan);
-}
 
-Task<Result<BackupManifest>> complete_backup(BackupContext& context, BackupLocation& location,
-                                             const std::string& name, BackupPlan plan,
-                                             BackupProgressListener report_progress) {
-  CO_RETURN_IF_ERROR(
-      co_await location.put_record(get_identity_name(name), BackupIdentity{plan.backup_id}));
-  CO_ASSIGN_OR_RETURN(const std::string script, co_await run_on_auxiliary_thread([&] {
-                        return format_schema_script(plan.schema);
-                      }));
-  CO_RETURN_IF_ERROR(co_await location.put_object(get_schema_script_name(name), script));
-  SegmentScheduler scheduler(context, std::move(report_progress));
-  for (const auto& table : list_tables(plan.schema)) {
-    co_await scheduler.add_table(
-        make_segment_job(SegmentJob::Kind::save, location.get_url(), name, plan, table));
+ private:
+  const BackupPlan& get_plan() const { return backup_.manifest.plan; }
+
+  void adopt_backup(BackupDescription backup) {
+    backup_ = std::move(backup);
+    keyspaces_ = list_keyspaces_with_tables(get_plan().schema);
+    hold_.emplace(context_, get_plan().backup_id, kHoldLifetime, keyspaces_);
   }
-  CO_ASSIGN_OR_RETURN(const BackupTotals totals, co_await scheduler.run_jobs());
-  cluster::ClusterService& cluster = context.get_services().cluster;
-  CO_RETURN_IF_ERROR(co_await cluster.catch_up_with_log());
-  const Schema& schema = cluster.get_metadata()->get_schema();
-  CO_RETURN_IF_ERROR(check_schema_was_stable(schema, plan.schema, "the backup"));
-  // Compaction may have used floors that were raised during the backup.
-  plan.schema.timestamp_floors = schema.timestamp_floors;
-  BackupManifest manifest{std::move(plan), get_wall_microseconds(), totals};
-  CO_RETURN_IF_ERROR(co_await location.put_record(get_manifest_name(name), manifest));
-  co_return manifest;
-}
+
+  // Step 1. After an error, `hold_` is set only if this command has added it.
+  Task<Result<>> select_backup() {
+    CO_ASSIGN_OR_RETURN(const cluster::VerifiedTime now,
+                        co_await cluster_.get_clock_gate().wait_for_verified_time());
+    CO_ASSIGN_OR_RETURN(std::optional<BackupDescription> held, co_await find_held_backup(now));
+    if (!held) {
+      CO_ASSIGN_OR_RETURN(BackupPlan plan, co_await make_plan(context_, request_, now));
+      const std::string directory = get_backup_directory(name_, plan.backup_id);
+      CO_RETURN_IF_ERROR(co_await location_.put_record(get_plan_name(directory), plan));
+      adopt_backup({name_, directory, {std::move(plan)}});
+      CO_RETURN_IF_ERROR(co_await hold_->acquire_hold());
+      CO_ASSIGN_OR_RETURN(held, co_await find_held_backup(now));
+      if (!held || held->directory == backup_.directory) co_return Result<>();
+      co_await hold_->release_hold();
+      hold_.reset();
+    }
+    if (const Result<> status =
+            check_resumption(held->manifest.plan, *cluster_.get_metadata(), request_);
+        !status) {
+      co_return make_error(status.error().code,
+                           "the incomplete backup {} cannot be resumed: {}; or use another name",
+                           location_.format_url(name_), status.error().message);
+    }
+    adopt_backup(std::move(*held));
+    is_resumed_ = true;
+    co_return Result<>();
+  }
+
+  // A plan precedes its hold, and a manifest the release. So the holds are read first.
+  Task<Result<std::optional<BackupDescription>>> find_held_backup(cluster::VerifiedTime now) {
+    const auto metadata = cluster_.get_metadata();
+    const BackupHolds& holds = metadata->get_schema().backup_holds;
+    CO_ASSIGN_OR_RETURN(auto backups, co_await list_backups_with_name(location_, name_));
+    std::optional<BackupDescription> oldest;
+    uint64_t oldest_change_count = UINT64_MAX;
+    for (BackupDescription& backup : backups) {
+      if (backup.is_complete) {
+        co_return make_error(ErrorCode::already_exists, "backup {} already exists, and is complete",
+                             location_.format_url(name_));
+      }
+      if (backup.manifest.plan.cluster_id != metadata->get_topology().cluster_id) {
+        co_return make_error(ErrorCode::conflict,
+                             "another cluster has started backup {}; use another name",
+                             location_.format_url(name_));
+      }
+      const auto hold = holds.find(backup.manifest.plan.backup_id);
+      if (hold == holds.end() || hold->second.expiry_time <= now.get_seconds() ||
+          hold->second.change_count >= oldest_change_count) {
+        continue;
+      }
+      oldest_change_count = hold->second.change_count;
+      oldest = std::move(backup);
+    }
+    co_return oldest;
+  }
+
+  Task<Result<>> complete_backup() {
+    if (is_resumed_) CO_RETURN_IF_ERROR(co_await hold_->renew_hold());
+    CO_RETURN_IF_ERROR(co_await location_.put_record(get_identity_name(backup_.directory),
+                                                     BackupIdentity{get_plan().backup_id}));
+    CO_RETURN_IF_ERROR(co_await wait_for_earlier_writes());
+    CO_RETURN_IF_ERROR(co_await save_segments());
+    CO_RETURN_IF_ERROR(co_await save_batches());
+    co_return co_await write_manifest();
+  }
+
+  // Step 2. LOCAL_QUORUM may omit the writes of another datacenter, but not a part of its batch.
+  Task<Result<>> wait_for_earlier_writes() {
+    std::set<std::string> keyspaces = keyspaces_;
+    if (request_.consistency == ConsistencyLevel::local_quorum) {
+      std::erase_if(keyspaces, [&](const std::string& keyspace) {
+        return !cluster_.get_metadata()->get_schema().find_table(keyspace, kBatchLogTableName);
+      });
+    } else if (request_.consistency != ConsistencyLevel::quorum) {
+      co_return Result<>();
+    }
+    const Result<> status = co_await convergence::wait_for_delivery(
+        context_.get_services().rpc, cluster_, std::move(keyspaces),
+        convergence::DeliveryScope::all_datacenters, get_monotonic_time() + kDeliveryTimeout);
+    if (status) co_return status;
+    co_return make_error(
+        status.error().code, "{}; {}", status.error().message,
+        status.error().code == ErrorCode::timeout
+            ? "a backup of another name with --consistency EACH_QUORUM needs no delivery"
+        : request_.consistency == ConsistencyLevel::quorum
+            ? "a backup of another name with --consistency LOCAL_QUORUM saves only this datacenter"
+            : "logged batches may be partial here until that datacenter returns, or ALTER KEYSPACE "
+              "removes it");
+  }
+
+  // Step 3.
+  Task<Result<>> save_segments() {
+    for (const auto& table : list_tables(get_plan().schema)) {
+      SegmentJob job =
+          make_segment_job(SegmentJob::Kind::save, location_.get_url(), backup_, table);
+      const uint32_t count = job.segment.count;
+      co_await scheduler_.add_segments(std::move(job), list_latest_attempts(count));
+    }
+    co_return co_await run_jobs();
+  }
+
+  // Step 4.
+  Task<Result<>> save_batches() {
+    CO_RETURN_IF_ERROR(co_await hold_->confirm_hold());
+    SegmentJob job =
+        make_segment_job(SegmentJob::Kind::save_batches, location_.get_url(), backup_, nullptr);
+    job.log_keyspaces = list_log_keyspaces(cluster_.get_metadata()->get_schema(), keyspaces_);
+    if (job.log_keyspaces.empty()) co_return Result<>();
+    job.segment.count = kBatchJobCount;
+    job.hold_change_count = hold_->get_change_count();
+    job.segment_counts = get_plan().segment_counts;
+    co_await scheduler_.add_segments(std::move(job), list_latest_attempts(kBatchJobCount));
+    co_return co_await run_jobs();
+  }
+
+  Task<Result<>> run_jobs() {
+    BackupManifest& manifest = backup_.manifest;
+    const auto record_result = [&](const SegmentId&,
+                                   const Result<SegmentResult>& result) -> Task<Result<>> {
+      if (!result) co_return std::unexpected(result.error());
+      for (const auto& [table_id, attempt] : result->saved_segments) {
+        manifest.segments[table_id].push_back(attempt);
+      }
+      co_return Result<>();
+    };
+    CO_ASSIGN_OR_RETURN(manifest.totals, co_await scheduler_.run_jobs(record_result));
+    co_return Result<>();
+  }
+
+  // Step 5.
+  Task<Result<>> write_manifest() {
+    BackupManifest& manifest = backup_.manifest;
+    for (const auto& [table_id, count] : get_plan().segment_counts) {
+      std::vector<SegmentAttempt>& attempts = manifest.segments[table_id];
+      std::ranges::sort(attempts, {}, &SegmentAttempt::index);
+      WIDECORE_ASSERT(attempts.size() >= count && attempts[count - 1].index == count - 1,
+                      "table id {} lacks some of its {} segments", table_id, count);
+      co_await yield_if_needed();
+    }
+    if (const auto identity =
+            co_await location_.get_record<BackupIdentity>(get_identity_name(backup_.directory));
+        !identity) {
+      if (identity.error().code != ErrorCode::not_found)
+        co_return std::unexpected(identity.error());
+      co_return make_error(ErrorCode::conflict, "its objects are being deleted");
+    }
+    CO_RETURN_IF_ERROR(co_await hold_->confirm_hold());
+    const Schema& schema = cluster_.get_metadata()->get_schema();
+    CO_RETURN_IF_ERROR(update_saved_columns(schema, manifest.plan.schema, "the backup"));
+    // Compaction may have used floors that were raised during the backup.
+    manifest.plan.schema.timestamp_floors = schema.timestamp_floors;
+    CO_ASSIGN_OR_RETURN(const std::string script, co_await run_on_auxiliary_thread([&] {
+                          return format_schema_script(manifest.plan.schema);
+                        }));
+    CO_RETURN_IF_ERROR(
+        co_await location_.put_object(get_schema_script_name(backup_.directory), script));
+    manifest.end_microseconds = get_wall_microseconds();
+    CO_RETURN_IF_ERROR(
+        co_await location_.put_record(get_manifest_name(backup_.directory), manifest));
+    backup_.is_complete = true;
+    co_return Result<>();
+  }
+
+  // Returns whether another command has completed the backup, and released its hold.
+  Task<bool> load_concurrent_manifest() {
+    Result<BackupManifest> manifest =
+        co_await location_.get_record<BackupManifest>(get_manifest_name(backup_.directory));
+    if (!manifest) co_return false;
+    backup_.manifest = std::move(*manifest);
+    backup_.is_complete = true;
+    co_return true;
+  }
+
+  BackupContext& context_;
+  cluster::ClusterService& cluster_ = context_.get_services().cluster;
+  BackupLocation& location_;
+  const BackupRequest& request_;
+  const std::string name_;
+  BackupDescription backup_;
+  std::set<std::string> keyspaces_;
+  std::optional<BackupHoldKeeper> hold_;
+  bool is_resumed_ = false;
+  SegmentScheduler scheduler_{context_, request_.report_progress};
+};
 
 }  // namespace
-
-Task<Result<Semaphore::Permit>> begin_backup_command(BackupContext& context) {
-  Semaphore::Permit permit = context.cluster_backup_mutex.try_acquire();
-  if (!permit) {
-    co_return make_error(ErrorCode::conflict,
-                         "this node is running another backup command, which continues even if its "
-                         "client has disconnected");
-  }
-  cluster::ClusterService& cluster = context.get_services().cluster;
-  CO_RETURN_IF_ERROR(co_await cluster.catch_up_with_log());
-  if (is_feature_enabled(cluster.get_metadata()->get_schema(), Feature::cluster_backups)) {
-    co_return permit;
-  }
-  co_return make_error(ErrorCode::invalid_argument,
-                       "a cluster backup needs an upgrade of all nodes");
-}
-
-SegmentJob make_segment_job(SegmentJob::Kind kind, const std::string& location,
-                            const std::string& backup_name, const BackupPlan& plan,
-                            std::shared_ptr<const TableSchema> table) {
-  const SegmentId segment{.table_id = table->table_id,
-                          .count = plan.segment_counts.at(table->table_id)};
-  return {.kind = kind,
-          .location = location,
-          .backup_name = backup_name,
-          .backup_id = plan.backup_id,
-          .segment = segment,
-          .source = std::move(table),
-          .consistency = plan.consistency,
-          .object_bytes = plan.object_bytes};
-}
 
 Task<Result<BackupDescription>> create_backup(BackupContext& context, BackupRequest request) {
   const std::string name = request.name.value_or(
@@ -198,94 +345,8 @@ Task<Result<BackupDescription>> create_backup(BackupContext& context, BackupRequ
   CO_ASSIGN_OR_RETURN(BackupLocation location,
                       co_await BackupLocation::open(request.location, context.s3_config_file));
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await begin_backup_command(context));
-  CO_ASSIGN_OR_RETURN(BackupPlan plan,
-                      co_await load_or_create_plan(context, location, name, request));
-  Result<BackupManifest> manifest =
-      co_await complete_backup(context, location, name, std::move(plan), request.report_progress);
-  if (manifest) co_return BackupDescription{name, std::move(*manifest), /*is_complete=*/true};
-  const Error& error = manifest.error();
-  co_return make_error(error.code, "backup {} is incomplete: {}; {}", name, error.message,
-                       error.code == ErrorCode::conflict
-                           ? "take another one"
-                           : "repeat the command with --name " + name + " to resume it");
-}
-
-Task<Result<std::vector<BackupDescription>>> list_backups(BackupContext& context,
-                                                          std::string location_url) {
-  CO_ASSIGN_OR_RETURN(BackupLocation location,
-                      co_await BackupLocation::open(location_url, context.s3_config_file));
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, co_await location.list_directories());
-  std::vector<BackupDescription> backups;
-  for (const std::string& name : names) {
-    if (!validate_backup_name(name)) continue;
-    Result<BackupDescription> backup = co_await describe_backup(location, name);
-    if (backup) {
-      backup->manifest.plan.schema = {};
-      backups.push_back(std::move(*backup));
-    } else if (backup.error().code == ErrorCode::io_error) {
-      co_return std::unexpected(backup.error());
-    } else if (backup.error().code != ErrorCode::not_found) {
-      backups.push_back({.name = name, .damage = backup.error().message});
-    }
-  }
-  std::ranges::sort(backups, {}, [](const BackupDescription& backup) {
-    return std::tie(backup.manifest.plan.start_microseconds, backup.name);
-  });
-  co_return backups;
-}
-
-Task<Result<BackupDescription>> load_backup(BackupContext& context, std::string location_url,
-                                            std::optional<std::string> name) {
-  if (!name) {
-    CO_ASSIGN_OR_RETURN(const auto backups, co_await list_backups(context, location_url));
-    for (const BackupDescription& backup : backups) {
-      if (backup.is_complete) name = backup.name;
-      if (backup.damage.empty()) continue;
-      co_return make_error(
-          ErrorCode::corruption,
-          "backup {} may be the latest, but is damaged: {}; choose one with --name", backup.name,
-          backup.damage);
-    }
-    if (!name)
-      co_return make_error(ErrorCode::not_found, "{} has no complete backup", location_url);
-  }
-  CO_RETURN_IF_ERROR(validate_backup_name(*name));
-  CO_ASSIGN_OR_RETURN(BackupLocation location,
-                      co_await BackupLocation::open(location_url, context.s3_config_file));
-  Result<BackupDescription> backup = co_await describe_backup(location, *name);
-  if (backup ? backup->is_complete : backup.error().code != ErrorCode::not_found) co_return backup;
-  co_return make_error(ErrorCode::not_found, "backup {} {}", location.format_url(*name),
-                       backup ? "is incomplete" : "does not exist");
-}
-
-Task<Result<BackupDescription>> verify_backup(BackupContext& context, std::string location,
-                                              std::optional<std::string> name,
-                                              BackupProgressListener report_progress) {
-  CO_ASSIGN_OR_RETURN(BackupDescription backup, co_await load_backup(context, location, name));
-  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await begin_backup_command(context));
-  const BackupPlan& plan = backup.manifest.plan;
-  SegmentScheduler scheduler(context, std::move(report_progress));
-  std::map<TableId, std::string> table_names;
-  for (const auto& table : list_tables(plan.schema)) {
-    table_names[table->table_id] = format_table_name(*table);
-    co_await scheduler.add_table(
-        make_segment_job(SegmentJob::Kind::verify, location, backup.name, plan, table));
-  }
-  size_t damaged_count = 0;
-  std::vector<std::string> damage;
-  CO_RETURN_IF_ERROR(co_await scheduler.run_jobs(
-      [&](const SegmentId& segment, const Result<BackupTotals>& totals) -> Task<Result<>> {
-        if (totals) co_return Result<>();
-        if (totals.error().code != ErrorCode::corruption) co_return std::unexpected(totals.error());
-        if (damaged_count++ < kMaxReportedDamageCount) {
-          damage.push_back(
-              fmt::format("  table {}: {}", table_names[segment.table_id], totals.error().message));
-        }
-        co_return Result<>();
-      }));
-  if (damaged_count == 0) co_return backup;
-  co_return make_error(ErrorCode::corruption, "backup {} has {} damaged segments:\n{}", backup.name,
-                       damaged_count, fmt::join(damage, "\n"));
+  BackupCreation creation(context, location, request, name);
+  co_return co_await creation.create_backup();
 }
 
 }  // namespace widecore::backup

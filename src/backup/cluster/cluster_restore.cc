@@ -224,11 +224,12 @@ class ClusterRestore {
           std::move(earlier.finished_segments[hash]);
       summary_.resumed_segment_count += finished_indexes.size();
       SegmentJob job = make_segment_job(SegmentJob::Kind::restore, request_.location,
-                                        summary_.backup.name, plan_, target.source);
+                                        summary_.backup, target.source);
       job.target = target.table;
       job.is_same_table = is_same_cluster_ && target.source->uuid == target.table->uuid;
       job.min_expiry = min_expiry;
-      co_await scheduler.add_table(std::move(job), finished_indexes);
+      co_await scheduler.add_segments(
+          std::move(job), summary_.backup.manifest.list_segments(source_id), finished_indexes);
     }
     const Result<BackupTotals> totals =
         co_await scheduler.run_jobs(std::bind_front(&ClusterRestore::record_segment, this));
@@ -249,7 +250,7 @@ class ClusterRestore {
     co_return Result<>();
   }
 
-  Task<Result<>> record_segment(const SegmentId& segment, const Result<BackupTotals>& totals) {
+  Task<Result<>> record_segment(const SegmentId& segment, const Result<SegmentResult>& totals) {
     if (!totals) co_return std::unexpected(totals.error());
     if (totals->oversized_partition.empty()) {
       checkpoint_.finished_segments[target_hashes_.at(segment.table_id)].insert(segment.index);

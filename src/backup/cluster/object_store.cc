@@ -112,17 +112,22 @@ class DirectoryStore final : public ObjectStore {
     return content;
   }
 
-  Result<std::vector<std::string>> list_directories() override {
-    std::vector<std::string> names;
+  Result<DirectoryListing> list_directory(const std::string& directory) override {
+    const fs::path path = directory.empty() ? directory_ : directory_ / directory;
+    DirectoryListing listing;
     std::error_code error;
-    for (fs::directory_iterator entry(directory_, error);
-         !error && entry != fs::directory_iterator(); entry.increment(error)) {
-      if (std::error_code ignored; entry->is_directory(ignored)) {
-        names.push_back(entry->path().filename());
+    for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator();
+         entry.increment(error)) {
+      if (std::error_code entry_error; entry->is_directory(entry_error)) {
+        listing.directories.push_back(entry->path().filename());
+      } else if (const uint64_t size = entry->file_size(entry_error); !entry_error) {
+        listing.object_sizes[entry->path().filename()] = size;
       }
     }
-    if (error) return make_file_error("list", directory_, error.value());
-    return names;
+    if (error && (directory.empty() || error.value() != ENOENT)) {
+      return make_file_error("list", path, error.value());
+    }
+    return listing;
   }
 
  private:

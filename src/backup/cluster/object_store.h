@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -8,6 +9,11 @@
 #include "base/result.h"
 
 namespace widecore::backup {
+
+struct DirectoryListing {
+  std::vector<std::string> directories;
+  std::map<std::string, uint64_t> object_sizes;
+};
 
 // The named, immutable byte strings under one URL. A name has parts that are separated by '/', of
 // letters, digits and "-_.". Every function blocks, and one thread calls them at a time.
@@ -20,8 +26,9 @@ class ObjectStore {
   virtual Result<> put_object(const std::string& name, Bytes content) = 0;
   // Errors: not_found. corruption: it exceeds `max_size`.
   virtual Result<ByteBuffer> get_object(const std::string& name, size_t max_size) = 0;
-  // Returns the distinct first parts of the names that have several.
-  virtual Result<std::vector<std::string>> list_directories() = 0;
+  // Returns the next part of each name that starts with `directory`, which is empty or ends with
+  // '/'. Errors: not_found: the directory of the URL itself is missing.
+  virtual Result<DirectoryListing> list_directory(const std::string& directory) = 0;
 };
 
 // `url` is file:///DIRECTORY or s3://BUCKET[/PREFIX]. For `s3_config_file`, see load_s3_config().

@@ -1,9 +1,11 @@
 #include "backup/cluster/s3_store.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <curl/curl.h>
 #include <fmt/format.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <fstream>
@@ -24,6 +26,7 @@ constexpr long kMinBytesPerSecond = 1024;
 // Of a listing or an error.
 constexpr size_t kMaxDocumentSize = 4_MiB;
 constexpr size_t kMaxPrefixSize = 512;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 struct ConfigKey {
   std::string_view name;
@@ -52,9 +55,11 @@ Result<> read_config_file(const std::string& path, S3Config& config) {
     return make_error(ErrorCode::invalid_configuration, "cannot read s3_config_file {}", path);
   size_t line_number = 0;
   for (std::string line; std::getline(file, line);) {
-    ++line_number;
+    if (++line_number == 1 && line.starts_with(kByteOrderMark))
+      line.erase(0, kByteOrderMark.size());
     absl::StripAsciiWhitespace(&line);
-    if (line.empty() || line.starts_with('#') || line == "[default]") continue;
+    if (line.empty() || line.starts_with('#') || line.starts_with(';') || line == "[default]")
+      continue;
     std::pair<std::string, std::string> entry = absl::StrSplit(line, absl::MaxSplits('=', 1));
     absl::StripAsciiWhitespace(&entry.first);
     absl::StripAsciiWhitespace(&entry.second);
@@ -68,6 +73,24 @@ Result<> read_config_file(const std::string& path, S3Config& config) {
     config.*key->member = std::move(entry.second);
   }
   return {};
+}
+
+Result<std::string> compute_md5(Bytes content) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned size = 0;
+  if (EVP_Digest(content.data(), content.size(), digest.data(), &size, EVP_md5(), nullptr) != 1) {
+    return make_error(ErrorCode::invalid_configuration,
+                      "OpenSSL provides no MD5, which is the checksum of an S3 upload");
+  }
+  return std::string(digest.begin(), digest.begin() + size);
+}
+
+// Amazon S3 redirects the requests for a new bucket until its DNS name has spread.
+bool is_transient_refusal(long status, std::string_view reason) {
+  constexpr std::string_view kReasons[] = {"RequestTimeout", "BadDigest", "IncompleteBody",
+                                           "OperationAborted"};
+  return status >= 500 || status == 429 || status == 408 || status == 307 ||
+         reason.contains("Throttl") || std::ranges::count(kReasons, reason) != 0;
 }
 
 struct Response {
@@ -102,13 +125,14 @@ class S3Store final : public ObjectStore {
     return send_request(location_.prefix + name, std::nullopt, max_size);
   }
 
-  Result<std::vector<std::string>> list_directories() override {
-    std::vector<std::string> names;
+  Result<DirectoryListing> list_directory(const std::string& directory) override {
+    const std::string prefix = location_.prefix + directory;
+    DirectoryListing result;
     std::string continuation;
     do {
       // libcurl 7.88 signs the query as it is written, so its parameters must be sorted.
-      const std::string query = fmt::format("?{}delimiter=%2F&list-type=2&prefix={}", continuation,
-                                            escape_text(location_.prefix));
+      const std::string query =
+          fmt::format("?{}delimiter=%2F&list-type=2&prefix={}", continuation, escape_text(prefix));
       ASSIGN_OR_RETURN(const ByteBuffer body, send_request(query, std::nullopt, kMaxDocumentSize));
       pugi::xml_document document;
       document.load_buffer(body.data(), body.size());
@@ -117,15 +141,19 @@ class S3Store final : public ObjectStore {
         return make_error(ErrorCode::io_error, "{} has returned no listing", bucket_url_);
       for (const pugi::xml_node entry : listing.children("CommonPrefixes")) {
         const std::string_view path = entry.child_value("Prefix");
-        if (!path.starts_with(location_.prefix) || !path.ends_with('/')) continue;
-        names.emplace_back(path.substr(0, path.size() - 1)
-                               .substr(std::min(location_.prefix.size(), path.size() - 1)));
+        if (!path.starts_with(prefix) || !path.ends_with('/') || path == prefix) continue;
+        result.directories.emplace_back(path.substr(0, path.size() - 1).substr(prefix.size()));
+      }
+      for (const pugi::xml_node entry : listing.children("Contents")) {
+        const std::string key = entry.child_value("Key");
+        if (!key.starts_with(prefix)) continue;
+        result.object_sizes[key.substr(prefix.size())] = entry.child("Size").text().as_ullong();
       }
       const std::string token = listing.child_value("NextContinuationToken");
       const bool is_truncated = listing.child("IsTruncated").text().as_bool() && !token.empty();
       continuation = is_truncated ? fmt::format("continuation-token={}&", escape_text(token)) : "";
     } while (!continuation.empty());
-    return names;
+    return result;
   }
 
  private:
@@ -142,9 +170,13 @@ class S3Store final : public ObjectStore {
     curl_easy_reset(handle);
     const std::string url = bucket_url_ + target;
     const std::string signature_scope = fmt::format("aws:amz:{}:s3", config_.region);
-    // Each object has a checksum of its own, and SHA-256 would take the CPU from a core.
+    // The signature covers the MD5 digest, which every S3 server checks, and Object Lock requires.
     std::vector<std::string> header_lines = {"x-amz-content-sha256: UNSIGNED-PAYLOAD"};
-    if (content) header_lines.emplace_back("Content-Type: application/octet-stream");
+    if (content) {
+      header_lines.emplace_back("Content-Type: application/octet-stream");
+      ASSIGN_OR_RETURN(const std::string digest, compute_md5(*content));
+      header_lines.push_back("Content-MD5: " + absl::Base64Escape(digest));
+    }
     if (!config_.session_token.empty()) {
       header_lines.push_back("x-amz-security-token: " + config_.session_token);
     }
@@ -198,9 +230,7 @@ class S3Store final : public ObjectStore {
     const std::string_view reason = document.child("Error").child_value("Code");
     ErrorCode code = ErrorCode::io_error;
     if (reason == "NoSuchKey") code = ErrorCode::not_found;
-    if (status >= 500 || status == 429 || status == 408 || reason == "RequestTimeout") {
-      code = ErrorCode::unavailable;
-    }
+    if (is_transient_refusal(status, reason)) code = ErrorCode::unavailable;
     return make_error(code, "{}: HTTP status {}, {:.100}: {:.300}", request, status, reason,
                       document.child("Error").child_value("Message"));
   }

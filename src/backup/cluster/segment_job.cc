@@ -1,9 +1,12 @@
 #include "backup/cluster/segment_job.h"
 
+#include "backup/backup_hold.h"
 #include "backup/cluster/segment_scanner.h"
+#include "backup/keep_alive.h"
 #include "backup/partition_restorer.h"
 #include "backup/table_selection.h"
 #include "cluster/cluster_service.h"
+#include "model/legacy_keys.h"
 #include "runtime/scheduling/backlog.h"
 #include "storage/store.h"
 
@@ -13,18 +16,26 @@ namespace {
 // A job is abandoned earlier if its node fails.
 constexpr Duration kJobTimeout = 12h;
 constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kUploadKeepAlivePeriod = 5s;
 constexpr size_t kMaxObjectBytes = 64_MiB;
 
-Result<> check_index(const BackupLocation& location, const SegmentJob& job,
-                     const SegmentIndex& index) {
-  if (index.backup_id == job.backup_id && index.segment == job.segment) return {};
-  return make_error(ErrorCode::corruption, "{} belongs to another backup or segment",
-                    location.format_url(get_index_name(job.backup_name, job.segment)));
+// A job that saves batches has one object of each table in memory.
+constexpr size_t kMinBatchObjectBytes = 64_KiB;
+
+bool is_index_of_job(const SegmentIndex& index, const SegmentJob& job) {
+  return index.backup_id == job.backup_id && index.segment == job.segment &&
+         (job.attempt_id == 0 || index.attempt_id == job.attempt_id);
+}
+
+SegmentResult describe_saved_segment(const SegmentIndex& index) {
+  return {index.get_totals().byte_count,
+          index.partition_count,
+          {{index.segment.table_id, {index.segment.index, index.attempt_id}}}};
 }
 
 // A directory that is not shared would receive a part of the backup on each node.
 Task<Result<>> check_location_is_shared(BackupLocation& location, const SegmentJob& job) {
-  const std::string name = get_identity_name(job.backup_name);
+  const std::string name = get_identity_name(job.directory);
   const Result<BackupIdentity> identity = co_await location.get_record<BackupIdentity>(name);
   if (identity && identity->backup_id == job.backup_id) co_return Result<>();
   if (!identity && identity.error().code != ErrorCode::not_found) {
@@ -36,38 +47,103 @@ Task<Result<>> check_location_is_shared(BackupLocation& location, const SegmentJ
                        location.format_url(name));
 }
 
-Task<Result<BackupTotals>> save_segment(BackupContext& context, BackupLocation& location,
-                                        const SegmentJob& job) {
-  const Result<SegmentIndex> existing =
-      co_await location.get_record<SegmentIndex>(get_index_name(job.backup_name, job.segment));
-  if (existing) {
-    CO_RETURN_IF_ERROR(check_index(location, job, *existing));
-    co_return existing->get_totals();
+// Returns the index of an earlier attempt, unless any of its objects has been deleted.
+Task<Result<std::optional<SegmentIndex>>> find_saved_segment(BackupLocation& location,
+                                                             const SegmentJob& job) {
+  Result<SegmentIndex> index = co_await location.get_record<SegmentIndex>(
+      get_index_name(job.directory, job.segment, /*attempt_id=*/0));
+  if (!index && index.error().code == ErrorCode::io_error) co_return std::unexpected(index.error());
+  if (!index || !is_index_of_job(*index, job)) co_return std::nullopt;
+  const std::string directory = get_segment_directory(job.directory, job.segment);
+  CO_ASSIGN_OR_RETURN(const DirectoryListing listing, co_await location.list_directory(directory));
+  const auto find_size = [&](const std::string& name) -> std::optional<uint64_t> {
+    const auto entry = listing.object_sizes.find(name.substr(directory.size()));
+    if (entry == listing.object_sizes.end()) return std::nullopt;
+    return entry->second;
+  };
+  bool is_complete =
+      find_size(get_index_name(job.directory, job.segment, index->attempt_id)).has_value();
+  for (size_t object_index = 0; object_index < index->objects.size(); ++object_index) {
+    is_complete &= find_size(get_data_object_name(job.directory, *index, object_index)) ==
+                   index->objects[object_index].size;
   }
-  if (existing.error().code != ErrorCode::not_found) co_return std::unexpected(existing.error());
-  SegmentWriter writer(location, job.backup_name, {job.backup_id, job.segment, get_random()()},
+  if (!is_complete) co_return std::nullopt;
+  co_return std::move(*index);
+}
+
+Task<Result<SegmentResult>> save_segment(BackupContext& context, BackupLocation& location,
+                                         const SegmentJob& job) {
+  CO_ASSIGN_OR_RETURN(const auto saved_index, co_await find_saved_segment(location, job));
+  if (saved_index) co_return describe_saved_segment(*saved_index);
+  SegmentWriter writer(location, job.directory, job.backup_id, job.segment,
                        std::min<uint64_t>(job.object_bytes, kMaxObjectBytes));
   const Result<> status = co_await scan_segment(context.get_services(), *job.source,
                                                 job.segment.get_span(), job.consistency, writer);
   co_await writer.wait_for_transfer();
   if (!status) co_return std::unexpected(status.error());
-  co_return co_await writer.finish_segment();
+  CO_ASSIGN_OR_RETURN(const SegmentIndex index, co_await writer.finish_segment());
+  CO_RETURN_IF_ERROR(co_await location.put_record(
+      get_index_name(job.directory, job.segment, /*attempt_id=*/0), index));
+  co_return describe_saved_segment(index);
+}
+
+// It never reuses an earlier attempt, which may precede the scan of some segment.
+Task<Result<SegmentResult>> save_batches(BackupContext& context, BackupLocation& location,
+                                         const SegmentJob& job) {
+  const size_t object_bytes =
+      std::clamp<uint64_t>(job.object_bytes / std::max<size_t>(job.segment_counts.size(), 1),
+                           kMinBatchObjectBytes, kMaxObjectBytes);
+  std::map<TableId, SegmentWriter> writers;
+  const auto save_batch = [&](const HeldBatch& batch) -> Task<Result<>> {
+    for (const auto& [table, key, partition] : batch.mutations) {
+      const auto count = job.segment_counts.find(table->table_id);
+      if (count == job.segment_counts.end() || normalize_legacy_key(*table, key)) continue;
+      const SegmentId segment{table->table_id, count->second + job.segment.index, count->second};
+      SegmentWriter& writer = writers
+                                  .try_emplace(table->table_id, location, job.directory,
+                                               job.backup_id, segment, object_bytes)
+                                  .first->second;
+      CO_RETURN_IF_ERROR(co_await writer.append_part({key, partition}));
+      // No transfer may outlast an error.
+      co_await writer.wait_for_transfer();
+    }
+    co_return Result<>();
+  };
+  const HeldBatchScan scan{job.log_keyspaces, job.hold_change_count, job.segment.index,
+                           job.segment.count};
+  CO_RETURN_IF_ERROR(co_await scan_held_batches(context.get_services(), scan, save_batch));
+  SegmentResult result;
+  for (auto& [table_id, writer] : writers) {
+    CO_ASSIGN_OR_RETURN(const SegmentIndex index, co_await writer.finish_segment());
+    result.byte_count += index.get_totals().byte_count;
+    result.saved_segments[table_id] = {index.segment.index, index.attempt_id};
+  }
+  co_return result;
 }
 
 Task<Result<>> restore_parts(SegmentReader& reader, const TableSchema& table,
                              const PartitionConverter& converter, PartitionRestorer& restorer) {
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const std::optional<PartitionPart> part, co_await reader.read_next_part());
+  Result<> upload_status;
+  const auto keep_uploads_alive = [&]() -> Task<> {
+    if (upload_status) upload_status = co_await restorer.keep_uploads_alive();
+  };
+  for (bool is_in_partition = false;;) {
+    auto read = reader.read_next_part();
+    if (is_in_partition)
+      read = run_with_keep_alive(std::move(read), kUploadKeepAlivePeriod, keep_uploads_alive);
+    CO_ASSIGN_OR_RETURN(const std::optional<PartitionPart> part, co_await std::move(read));
+    CO_RETURN_IF_ERROR(Result<>(upload_status));
     if (!part) co_return Result<>();
+    is_in_partition = !part->is_last;
     if (part->is_first) restorer.begin_partition(table, converter, std::string(part->key));
     CO_RETURN_IF_ERROR(co_await restorer.add_part(ByteBuffer(part->data)));
     if (part->is_last) CO_RETURN_IF_ERROR(co_await restorer.finish_partition());
   }
 }
 
-// Sets BackupTotals::oversized_partition of `totals`.
+// Sets SegmentResult::oversized_partition of `result`.
 Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader, const SegmentJob& job,
-                               BackupTotals& totals) {
+                               SegmentResult& result) {
   // The sender has refused a missing column, unless its operator has allowed that.
   CO_ASSIGN_OR_RETURN(const PartitionConverter converter,
                       PartitionConverter::create(*job.source, *job.target, job.is_same_table,
@@ -75,7 +151,7 @@ Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader, co
   PartitionRestorer restorer(context, job.min_expiry);
   const Result<> read_status = co_await restore_parts(reader, *job.target, converter, restorer);
   const Result<> write_status = co_await restorer.wait_for_writes();
-  totals.oversized_partition = restorer.get_oversized_partition();
+  result.oversized_partition = restorer.get_oversized_partition();
   // A changed table also makes writes fail, with a less specific error.
   CO_RETURN_IF_ERROR(check_table_is_unchanged(
       context.get_services().cluster.get_metadata()->get_schema(), *job.target, "the restore"));
@@ -89,26 +165,29 @@ Task<Result<>> verify_segment(SegmentReader& reader) {
   }
 }
 
-Task<Result<BackupTotals>> read_segment(BackupContext& context, BackupLocation& location,
-                                        const SegmentJob& job) {
-  const std::string name = get_index_name(job.backup_name, job.segment);
+Task<Result<SegmentResult>> read_segment(BackupContext& context, BackupLocation& location,
+                                         const SegmentJob& job) {
+  const std::string name = get_index_name(job.directory, job.segment, job.attempt_id);
   const Result<SegmentIndex> index = co_await location.get_record<SegmentIndex>(name);
   if (!index) {
     if (index.error().code != ErrorCode::not_found) co_return std::unexpected(index.error());
     co_return make_error(ErrorCode::corruption, "{} is missing", location.format_url(name));
   }
-  CO_RETURN_IF_ERROR(check_index(location, job, *index));
-  SegmentReader reader(location, job.backup_name, *index);
-  BackupTotals totals = index->get_totals();
+  if (!is_index_of_job(*index, job)) {
+    co_return make_error(ErrorCode::corruption, "{} belongs to another backup or segment",
+                         location.format_url(name));
+  }
+  SegmentReader reader(location, job.directory, *index, name);
+  SegmentResult result{index->get_totals().byte_count, index->partition_count};
   const Result<> status = co_await (job.kind == SegmentJob::Kind::restore
-                                        ? restore_segment(context, reader, job, totals)
+                                        ? restore_segment(context, reader, job, result)
                                         : verify_segment(reader));
   co_await reader.wait_for_transfer();
   if (!status) co_return std::unexpected(status.error());
-  co_return totals;
+  co_return result;
 }
 
-Task<Result<BackupTotals>> run_job_on_core(BackupContext& context, const SegmentJob& job) {
+Task<Result<SegmentResult>> run_job_on_core(BackupContext& context, const SegmentJob& job) {
   const BacklogReporter backlog_reporter(SchedulingClass::scan, kAwaitedWorkBacklog);
   if (!co_await context.get_services().cluster.wait_for_epoch(
           job.min_epoch, get_monotonic_time() + kRequestTimeout)) {
@@ -118,13 +197,28 @@ Task<Result<BackupTotals>> run_job_on_core(BackupContext& context, const Segment
                       co_await BackupLocation::open(job.location, context.s3_config_file));
   CO_RETURN_IF_ERROR(co_await check_location_is_shared(location, job));
   if (job.kind == SegmentJob::Kind::save) co_return co_await save_segment(context, location, job);
+  if (job.kind == SegmentJob::Kind::save_batches)
+    co_return co_await save_batches(context, location, job);
   co_return co_await read_segment(context, location, job);
 }
 
-Task<Result<BackupTotals>> run_local_job(BackupContext& context, SegmentJob job) {
-  if (job.kind > SegmentJob::Kind::restore || job.source == nullptr ||
-      (job.kind == SegmentJob::Kind::restore && job.target == nullptr) ||
-      job.segment.index >= job.segment.count || !validate_backup_name(job.backup_name)) {
+bool is_well_formed(const SegmentJob& job) {
+  if (!is_valid_backup_directory(job.directory)) return false;
+  switch (job.kind) {
+    case SegmentJob::Kind::save:
+      return job.source != nullptr && job.segment.index < job.segment.count;
+    case SegmentJob::Kind::verify:
+      return job.source != nullptr;
+    case SegmentJob::Kind::restore:
+      return job.source != nullptr && job.target != nullptr;
+    case SegmentJob::Kind::save_batches:
+      return job.segment.index < job.segment.count;
+  }
+  return false;
+}
+
+Task<Result<SegmentResult>> run_local_job(BackupContext& context, SegmentJob job) {
+  if (!is_well_formed(job)) {
     co_return make_error(ErrorCode::invalid_argument, "the segment job is malformed");
   }
   co_return co_await run_on_core(job.core % get_core_count(), [&] {
@@ -163,7 +257,7 @@ void register_segment_handlers(BackupContext& context) {
       [&context](rpc::Endpoint, TableSizesRequest) { return measure_local_tables(context); });
 }
 
-Task<Result<BackupTotals>> run_segment_job(BackupContext& context, NodeId node, SegmentJob job) {
+Task<Result<SegmentResult>> run_segment_job(BackupContext& context, NodeId node, SegmentJob job) {
   const BackupServices& services = context.get_services();
   const cluster::ClusterMetadata& metadata = *services.cluster.get_metadata();
   if (node == metadata.get_local_node_id()) return run_local_job(context, std::move(job));

@@ -8,29 +8,47 @@
 // The work that the node which runs a backup command gives to the cores of all nodes.
 namespace widecore::backup {
 
+struct SegmentResult {
+  uint64_t byte_count = 0;
+  uint64_t partition_count = 0;
+  std::map<TableId, SegmentAttempt> saved_segments{};
+  std::string oversized_partition{};  // See PartitionRestorer::get_oversized_partition().
+  WIDECORE_FIELDS(byte_count, partition_count, saved_segments, oversized_partition)
+
+  BackupTotals get_totals() const { return {byte_count, partition_count}; }
+};
+
 struct SegmentJob {
-  enum class Kind : uint8_t { save, verify, restore };
+  // `save_batches` saves one of `segment.count` parts of the held batches, as a further segment of
+  // each table that they write.
+  enum class Kind : uint8_t { save, verify, restore, save_batches };
 
   static constexpr rpc::Verb kVerb{236, rpc::Lane::bulk, SchedulingClass::scan};
-  using Response = BackupTotals;
+  using Response = SegmentResult;
 
   Kind kind = Kind::verify;
   CoreId core = 0;
   MetadataEpoch min_epoch;  // The receiver waits for it.
   std::string location;
-  std::string backup_name;
+  std::string directory;  // See get_backup_directory().
   uint64_t backup_id = 0;
   SegmentId segment;
-  std::shared_ptr<const TableSchema> source;  // The table as the backup has it.
-  // For `save`.
+  std::shared_ptr<const TableSchema> source;  // As the backup has it. Null for `save_batches`.
+  // For both kinds of saving.
   ConsistencyLevel consistency = ConsistencyLevel::quorum;
   uint64_t object_bytes = 0;
   // For `restore`. See PartitionConverter.
   std::shared_ptr<const TableSchema> target;
   bool is_same_table = false;
   WallSeconds min_expiry = 0;
-  WIDECORE_FIELDS(kind, core, min_epoch, location, backup_name, backup_id, segment, source,
-                  consistency, object_bytes, target, is_same_table, min_expiry)
+  uint64_t attempt_id = 0;  // For `verify` and `restore`. See SegmentAttempt.
+  // For `save_batches`. See HeldBatchScan.
+  std::vector<std::string> log_keyspaces;
+  uint64_t hold_change_count = 0;
+  std::map<TableId, uint32_t> segment_counts;
+  WIDECORE_FIELDS(kind, core, min_epoch, location, directory, backup_id, segment, source,
+                  consistency, object_bytes, target, is_same_table, min_expiry, attempt_id,
+                  log_keyspaces, hold_change_count, segment_counts)
 };
 
 // Returns the size of each table in this node's SSTables, or 1 if it has only unflushed data.
@@ -45,10 +63,8 @@ struct TableSizesRequest {
 void register_segment_handlers(BackupContext& context);
 
 // These run on core 0, and execute the request on `node`, which may be the local one. A segment
-// that is already saved is left as it is. Errors: conflict, corruption, invalid_argument,
-// invalid_configuration, io_error,
-//         unsupported_version: another attempt would fail too. Any other: another node may succeed.
-Task<Result<BackupTotals>> run_segment_job(BackupContext& context, NodeId node, SegmentJob job);
+// that is already saved is left as it is. SegmentScheduler classifies the errors.
+Task<Result<SegmentResult>> run_segment_job(BackupContext& context, NodeId node, SegmentJob job);
 Task<Result<TableSizesRequest::Response>> fetch_table_sizes(BackupContext& context, NodeId node);
 
 }  // namespace widecore::backup

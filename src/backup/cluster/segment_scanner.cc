@@ -1,9 +1,13 @@
 #include "backup/cluster/segment_scanner.h"
 
+#include "backup/keep_alive.h"
 #include "backup/replica_retries.h"
 #include "backup/table_selection.h"
 #include "cluster/cluster_service.h"
+#include "convergence/purge/purge_gate.h"
 #include "model/legacy_keys.h"
+#include "model/omitted_cells.h"
+#include "model/partition_cleanup.h"
 #include "model/partition_writer.h"
 #include "replication/coordinator.h"
 #include "replication/messages/read_view.h"
@@ -17,12 +21,18 @@ constexpr Duration kPageTimeout = 10s;
 constexpr Duration kViewTimeout = 30min;
 // Each step of a long read then takes about one time slice.
 constexpr uint32_t kViewStepBytes = 64_KiB;
+// The replicas discard a view that is not read for kMaxSnapshotTimeout.
+constexpr Duration kViewKeepAlivePeriod = 5s;
 
 class SegmentScanner {
  public:
   SegmentScanner(const BackupServices& services, const TableSchema& table,
                  ConsistencyLevel consistency, SegmentWriter& writer)
-      : services_(services), table_(table), consistency_(consistency), writer_(writer) {}
+      : services_(services),
+        table_(table),
+        consistency_(consistency),
+        writer_(writer),
+        cleanup_rule_{.dropped_columns = convergence::list_dropped_columns(table)} {}
 
   Task<Result<>> scan_span(storage::TokenSpan span) {
     std::string after_key;
@@ -63,6 +73,7 @@ class SegmentScanner {
                                                .has_blocking_read_repair = false,
                                                .schema_epoch = metadata->get_epoch()});
       if (status || status.error().code == ErrorCode::io_error ||
+          status.error().code == ErrorCode::invalid_argument ||
           !should_retry_request(status.error(), start_time)) {
         co_return status;
       }
@@ -86,6 +97,7 @@ class SegmentScanner {
           }));
     }
     if (!result.has_more) {
+      CO_RETURN_IF_ERROR(prepare_result(key, result));
       if (parse_partition(result.partition).is_empty()) co_return Result<>();
       co_return co_await writer_.append_part({key.bytes, result.partition});
     }
@@ -107,10 +119,8 @@ class SegmentScanner {
     for (bool is_first = true;; is_first = false) {
       CO_ASSIGN_OR_RETURN(ReadResult result,
                           co_await services_.coordinator.read(map, command, options));
-      if (options.view->is_lost) {
-        co_return make_error(ErrorCode::timeout, "the view of the partition at token {} was lost",
-                             key.token);
-      }
+      CO_RETURN_IF_ERROR(check_view_is_intact(key, *options.view));
+      CO_RETURN_IF_ERROR(prepare_result(key, result));
       const PartitionView view = parse_partition(result.partition);
       // Each result repeats the header, which counts against its limit.
       command.byte_limit =
@@ -120,19 +130,51 @@ class SegmentScanner {
         append_header(entries);
         entries.append(view.entries);
       }
-      CO_RETURN_IF_ERROR(co_await writer_.append_part(
-          {key.bytes, is_first ? result.partition : entries, is_first, !result.has_more}));
-      if (!result.has_more) co_return Result<>();
+      Task<Result<>> write = writer_.append_part(
+          {key.bytes, is_first ? result.partition : entries, is_first, !result.has_more});
+      if (!result.has_more) co_return co_await std::move(write);
       unread_ranges.clear();
       append_range(unread_ranges, {.start = result.resume_position});
       command.slice.ranges = unread_ranges;
+      Result<> view_status;
+      CO_RETURN_IF_ERROR(
+          co_await run_with_keep_alive(std::move(write), kViewKeepAlivePeriod, [&]() -> Task<> {
+            // After a failure, a further read could open another view.
+            if (!view_status) co_return;
+            const Result<ReadResult> read =
+                co_await services_.coordinator.read(map, command, options);
+            view_status =
+                read ? check_view_is_intact(key, *options.view) : std::unexpected(read.error());
+          }));
+      CO_RETURN_IF_ERROR(view_status);
     }
+  }
+
+  static Result<> check_view_is_intact(const PartitionKey& key, const replication::ReadView& view) {
+    if (!view.is_lost) return {};
+    return make_error(ErrorCode::timeout, "the view of the partition at token {} was lost",
+                      key.token);
+  }
+
+  // Removes the cells of dropped columns, and checks that `result` has all others.
+  Result<> prepare_result(const PartitionKey& key, ReadResult& result) const {
+    if (cleanup_rule_.dropped_columns) {
+      result.partition = clean_partition(parse_partition(result.partition), cleanup_rule_);
+    }
+    if (!has_placeholders(result.partition)) return {};
+    return make_error(
+        ErrorCode::invalid_argument,
+        "the partition of table {} with token {} and key 0x{:.200} has a row of more than {} "
+        "bytes, which a cluster backup cannot read; make the row smaller, or save that "
+        "table with the admin command snapshot",
+        format_table_name(table_), key.token, format_hex(key.bytes), kMaxResultBytes);
   }
 
   const BackupServices& services_;
   const TableSchema& table_;
   const ConsistencyLevel consistency_;
   SegmentWriter& writer_;
+  const CleanupRule cleanup_rule_;
 };
 
 }  // namespace

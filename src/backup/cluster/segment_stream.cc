@@ -17,12 +17,12 @@ constexpr uint8_t kLastPartFlag = 2;
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(BackupLocation& location, std::string backup_name, SegmentIndex index,
-                             size_t object_bytes)
+SegmentWriter::SegmentWriter(BackupLocation& location, std::string directory, uint64_t backup_id,
+                             SegmentId segment, size_t object_bytes)
     : location_(location),
-      backup_name_(std::move(backup_name)),
+      directory_(std::move(directory)),
       object_bytes_(object_bytes),
-      index_(std::move(index)) {}
+      index_{backup_id, segment, get_random()() | 1} {}
 
 Task<Result<>> SegmentWriter::append_part(PartitionPart part) {
   ByteBuffer header;
@@ -66,7 +66,7 @@ Task<Result<>> SegmentWriter::finish_object() {
   if (!block_.empty()) compress_block();
   co_await transfer_.wait();
   if (!transfer_status_ || object_.empty()) co_return transfer_status_;
-  std::string name = get_data_object_name(backup_name_, index_, index_.objects.size());
+  std::string name = get_data_object_name(directory_, index_, index_.objects.size());
   index_.objects.push_back({object_.size(), std::exchange(object_checksum_, 0)});
   uncompressed_size_ = 0;
   transfer_.spawn(upload_object(std::move(name), std::exchange(object_, {})));
@@ -77,13 +77,13 @@ Task<> SegmentWriter::upload_object(std::string name, ByteBuffer content) {
   transfer_status_ = co_await location_.put_object(std::move(name), content);
 }
 
-Task<Result<BackupTotals>> SegmentWriter::finish_segment() {
+Task<Result<SegmentIndex>> SegmentWriter::finish_segment() {
   CO_RETURN_IF_ERROR(co_await finish_object());
   co_await transfer_.wait();
   CO_RETURN_IF_ERROR(Result<>(transfer_status_));
-  CO_RETURN_IF_ERROR(
-      co_await location_.put_record(get_index_name(backup_name_, index_.segment), index_));
-  co_return index_.get_totals();
+  CO_RETURN_IF_ERROR(co_await location_.put_record(
+      get_index_name(directory_, index_.segment, index_.attempt_id), index_));
+  co_return index_;
 }
 
 Task<> SegmentWriter::wait_for_transfer() { co_await transfer_.wait(); }
@@ -92,14 +92,13 @@ Task<> SegmentReader::wait_for_transfer() { co_await transfer_.wait(); }
 
 Task<> SegmentReader::download_object(size_t object_index) {
   downloaded_object_ = co_await location_.get_object(
-      get_data_object_name(backup_name_, index_, object_index), index_.objects[object_index].size);
+      get_data_object_name(directory_, index_, object_index), index_.objects[object_index].size);
 }
 
 std::unexpected<Error> SegmentReader::make_damage_error(std::string_view description) const {
-  const std::string name =
-      loaded_object_count_ == 0
-          ? get_index_name(backup_name_, index_.segment)
-          : get_data_object_name(backup_name_, index_, loaded_object_count_ - 1);
+  const std::string name = loaded_object_count_ == 0
+                               ? index_name_
+                               : get_data_object_name(directory_, index_, loaded_object_count_ - 1);
   return make_error(ErrorCode::corruption, "{} {}", location_.format_url(name), description);
 }
 

@@ -22,14 +22,14 @@ struct PartitionPart {
 // Await wait_for_transfer() before destruction.
 class SegmentWriter {
  public:
-  // `index` has no objects yet.
-  SegmentWriter(BackupLocation& location, std::string backup_name, SegmentIndex index,
-                size_t object_bytes);
+  // It begins a new attempt in the `directory` of a backup.
+  SegmentWriter(BackupLocation& location, std::string directory, uint64_t backup_id,
+                SegmentId segment, size_t object_bytes);
 
   // Errors of both: those of BackupLocation.
   Task<Result<>> append_part(PartitionPart part);
   // Stores the last object, and then the index.
-  Task<Result<BackupTotals>> finish_segment();
+  Task<Result<SegmentIndex>> finish_segment();
   Task<> wait_for_transfer();
 
  private:
@@ -38,7 +38,7 @@ class SegmentWriter {
   Task<> upload_object(std::string name, ByteBuffer content);
 
   BackupLocation& location_;
-  const std::string backup_name_;
+  const std::string directory_;
   const size_t object_bytes_;
   SegmentIndex index_;
   ByteBuffer block_;
@@ -52,8 +52,13 @@ class SegmentWriter {
 // Await wait_for_transfer() before destruction.
 class SegmentReader {
  public:
-  SegmentReader(BackupLocation& location, std::string backup_name, SegmentIndex index)
-      : location_(location), backup_name_(std::move(backup_name)), index_(std::move(index)) {}
+  // `index_name` is for errors.
+  SegmentReader(BackupLocation& location, std::string directory, SegmentIndex index,
+                std::string index_name)
+      : location_(location),
+        directory_(std::move(directory)),
+        index_(std::move(index)),
+        index_name_(std::move(index_name)) {}
 
   // Returns a valid part, which lives until the next call, or nothing after the last one.
   // Errors: corruption: an object is missing or damaged. io_error.
@@ -66,8 +71,9 @@ class SegmentReader {
   std::unexpected<Error> make_damage_error(std::string_view description) const;
 
   BackupLocation& location_;
-  const std::string backup_name_;
+  const std::string directory_;
   const SegmentIndex index_;
+  const std::string index_name_;
   size_t loaded_object_count_ = 0;
   ByteBuffer parts_;
   ByteReader reader_{Bytes()};

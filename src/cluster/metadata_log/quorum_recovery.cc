@@ -58,6 +58,8 @@ std::shared_ptr<const Schema> skip_lost_ids(const Schema& old_schema) {
     history->recovery_nonce = get_random()() | 1;
     schema->type_history = std::move(history);
   }
+  // A lost entry may have released a hold, whose records are then gone.
+  schema->backup_holds.clear();
   if (!has_tables(*schema)) return schema;
   ++schema->change_count;
   schema->version = generate_uuid(get_random());

@@ -224,6 +224,18 @@ void PendingSchemaChanges::merge_peer_changes(const PendingSchemaChanges& peer,
 
 std::vector<PendingSchemaChange> PendingSchemaChanges::list_changes(const SchemaChange& change,
                                                                     const Schema& schema) const {
+  if (const auto* hold = std::get_if<BackupHoldChange>(&change)) {
+    std::vector<PendingSchemaChange> pending_changes;
+    const auto is_log = [](const std::string& name, const PendingSchemaChange&) {
+      return name == kBatchLogTableName;
+    };
+    for (const auto& log : list_batch_logs_of_keyspaces(schema, hold->keyspaces)) {
+      for (PendingSchemaChange& pending_change : select_changes(*this, log->keyspace, is_log)) {
+        add_distinct_change(pending_changes, std::move(pending_change));
+      }
+    }
+    return pending_changes;
+  }
   const std::optional<QualifiedName> target = find_change_target(change);
   if (!target) return {};
   return select_changes(*this, target->keyspace,

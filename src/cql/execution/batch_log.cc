@@ -10,13 +10,12 @@
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
 #include "cql/execution/alias_replay.h"
+#include "cql/execution/batch_log_rows.h"
 #include "cql/execution/execution_services.h"
 #include "cql/execution/late_write.h"
 #include "cql/execution/live_rows.h"
 #include "cql/parser/parser.h"
 #include "model/cql_text.h"
-#include "model/key_codec.h"
-#include "model/partition_writer.h"
 #include "replication/coordinator.h"
 #include "runtime/cross_core.h"
 #include "runtime/synchronization.h"
@@ -30,7 +29,6 @@ constexpr std::string_view kTableDefinition =
     "(bucket tinyint, time bigint, nonce bigint, mutations blob, PRIMARY KEY (bucket, time, "
     "nonce)) "
     "WITH gc_grace_seconds = 0";
-constexpr int kBucketCount = 256;
 // For a statement that waits for all buckets.
 constexpr size_t kConcurrentBucketCount = 32;
 // A replay is background work, so it has only as many concurrent writes as it takes to finish its
@@ -45,40 +43,7 @@ constexpr Duration kArrivalMargin = 60s;
 // Every this many passes reads all rows, which finds those that arrived later still.
 constexpr int kPassesPerFullPass = 120;
 
-void append_number_component(ByteBuffer& position, int64_t number) {
-  char bytes[sizeof(number)];
-  store_big_endian(bytes, number);
-  append_key_component(position, {TypeKind::bigint}, /*is_descending=*/false,
-                       {bytes, sizeof(bytes)});
-}
-
-// Adds the rows from `first_time` until `end_time`, in microseconds, to `ranges`.
-void append_time_range(ByteBuffer& ranges, int64_t first_time,
-                       int64_t end_time = std::numeric_limits<int64_t>::max()) {
-  ByteBuffer start;
-  ByteBuffer end;
-  append_number_component(start, first_time);
-  append_number_component(end, end_time);
-  append_range(ranges, {start, end});
-}
-
-void append_row_range(ByteBuffer& ranges, Bytes position) {
-  const Bytes prefix = get_row_prefix(position);
-  append_range(ranges, {prefix, std::string(prefix) + kAfterSuffix});
-}
-
-std::string make_bucket_key(int bucket) { return std::string(1, static_cast<char>(bucket)); }
-
 int draw_bucket() { return static_cast<int>(get_random().draw_below(kBucketCount)); }
-
-std::vector<std::shared_ptr<const TableSchema>> list_batch_logs(const Schema& schema) {
-  std::vector<std::shared_ptr<const TableSchema>> tables;
-  for (const auto& [name, keyspace] : schema.keyspaces) {
-    const auto table = keyspace->tables.find(kBatchLogTableName);
-    if (table != keyspace->tables.end()) tables.push_back(table->second);
-  }
-  return tables;
-}
 
 // Makes `options` require all of `replicas`. ALL is unavailable in a keyspace that has fewer nodes
 // than its replication factor.
@@ -92,15 +57,6 @@ void require_replicas(replication::RequestOptions& options, std::span<const Node
   for (size_t index = 0; index < replicas.size(); ++index) {
     options.required_replica_mask |= uint64_t{1} << index;
   }
-}
-
-ByteBuffer encode_row(Bytes position, std::span<Cell> cells, Tombstone tombstone) {
-  ByteBuffer partition;
-  append_header(partition);
-  EntryWriter writer(partition);
-  writer.append_row(position, {}, cells, tombstone);
-  writer.finish();
-  return partition;
 }
 
 }  // namespace
@@ -246,11 +202,18 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   co_return record;
 }
 
+Task<Result<>> BatchLog::delete_row(RowKey row) {
+  const replication::RequestOptions options = make_background_options();
+  co_return co_await write_row(
+      row, encode_row(row.position, {}, {row.timestamp, options.creation_time}), options);
+}
+
 Task<Result<>> BatchLog::delete_record(Record record) {
   for (const RowKey& row : record) {
-    const replication::RequestOptions options = make_background_options();
-    CO_RETURN_IF_ERROR(co_await write_row(
-        row, encode_row(row.position, {}, {row.timestamp, options.creation_time}), options));
+    CO_RETURN_IF_ERROR(co_await retained_batches_.retain_record(
+        row.keyspace, {row.table_id, compute_token(row.bucket_key), row.bucket_key}, row.position,
+        row.write_consistency));
+    CO_RETURN_IF_ERROR(co_await delete_row(row));
   }
   co_return Result<>();
 }
@@ -399,7 +362,7 @@ Task<Result<>> BatchLog::discard_batch(const StoredBatch& batch, const RowKey& r
   log_warning("discarding a logged batch of time {} in keyspace {}: {}", batch.creation_time,
               row.keyspace, reason);
   discarded_mutation_count_.increment(batch.mutations.size());
-  return delete_record(Record(1, row));
+  return delete_row(row);
 }
 
 Task<Result<bool>> BatchLog::check_record_exists(const RowKey& row) {
@@ -581,6 +544,13 @@ Task<Result<>> BatchLog::complete_stored_batches() {
   for (const auto& table : list_batch_logs(metadata->get_schema())) {
     const auto replica_map = metadata->find_replica_map(table->keyspace);
     CO_RETURN_IF_ERROR(co_await replay_from_all_replicas(*table, *replica_map, ranges));
+    for (int bucket = 0; bucket < kBucketCount; ++bucket) {
+      const auto replicas = replica_map->get_replicas(compute_token(make_bucket_key(bucket)));
+      if (replicas.empty()) continue;
+      replication::RequestOptions options;
+      require_replicas(options, replicas);
+      CO_RETURN_IF_ERROR(co_await retained_batches_.remove_all_records(*table, bucket, options));
+    }
   }
   co_return Result<>();
 }
@@ -660,6 +630,8 @@ Task<> BatchLog::replay_periodically() {
                   status.error().message);
       }
     }
+    co_await retained_batches_.remove_released_records(
+        /*is_forced=*/pass_count % kPassesPerFullPass == 0);
   }
 }
 
@@ -698,11 +670,14 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
     const auto replica_map = metadata->find_replica_map(table->keyspace);
     CO_RETURN_IF_ERROR(co_await replay_from_all_replicas(*table, *replica_map, ranges));
   }
+  if (!tables.empty()) CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
   if (cluster_.get_metadata()->get_topology().epoch != topology_epoch) {
     co_return make_error(ErrorCode::conflict, "the topology changed while batch logs were read");
   }
   settled_times_ = std::move(settled_times);
-  co_return time;
+  const WallSeconds held_time =
+      retained_batches_.limit_settled_time(cluster_.get_metadata()->get_schema(), time);
+  co_return tables.empty() ? time : held_time;
 }
 
 }  // namespace widecore::cql

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cql/execution/retained_batches.h"
 #include "cql/execution/stored_batch.h"
 #include "cql/query_options.h"
 #include "model/mutation.h"
@@ -77,7 +78,7 @@ class BatchLog {
   // Call once all mutations are acknowledged. A failure only causes a needless replay.
   Task<Result<>> delete_record(Record record);
   // Applies and deletes the batches that are stored now, also those whose replay is not due yet.
-  // Errors: those of Coordinator::read() and write().
+  // Errors: those of Coordinator::read() and write(). not_ready: a backup hold retains a batch.
   Task<Result<>> complete_stored_batches();
   // The same for the batches through `alias` of which a part may have been applied. It needs only a
   // quorum in each datacenter.
@@ -91,6 +92,7 @@ class BatchLog {
   // Reads from replicas of the batch log `table`, which check `options.schema_epoch`.
   Task<Result<>> confirm_schema(const TableSchema& table, replication::RequestOptions options);
   Task<Result<>> write_row(const RowKey& row, Bytes partition, replication::RequestOptions options);
+  Task<Result<>> delete_row(RowKey row);
   replication::RequestOptions make_background_options() const;
 
   Task<> replay_periodically();
@@ -137,6 +139,7 @@ class BatchLog {
   replication::Coordinator& coordinator_;
   const Duration write_timeout_;
   const Duration purge_margin_;
+  RetainedBatches retained_batches_{cluster_, coordinator_, write_timeout_};
   convergence::PurgeService* purge_ = nullptr;  // It is used on core 0.
   // By batch log table: the last result of settle_batches().
   std::map<TableId, WallSeconds> settled_times_;

@@ -93,14 +93,14 @@ AdminCommand make_snapshot_command() {
   return {
       .name = "snapshot",
       .description = "Write this node's data to DATA_DIRECTORY/snapshots/NAME",
-      .parameters =
-          {{"name", "Use one name on all nodes. Default: the current Unix time"},
-           get_keyspace_parameter(),
-           get_table_parameter(),
-           {"base", "Write only the partitions that differ from this earlier snapshot"},
-           {"allow_stale_schema",
-            "Proceed without the metadata quorum or a verified clock; dropped data may be included",
-            AdminParameter::Kind::flag}},
+      .parameters = {{"name", "Use one name on all nodes. Default: the current Unix time"},
+                     get_keyspace_parameter(),
+                     get_table_parameter(),
+                     {"base", "Write only the partitions that differ from this earlier snapshot"},
+                     {"allow_stale_schema",
+                      "Proceed without a quorum or a verified clock; dropped data and partial "
+                      "batches may be included",
+                      AdminParameter::Kind::flag}},
       .execute = execute_snapshot,
       .format_result = format_summary};
 }

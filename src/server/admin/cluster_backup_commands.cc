@@ -61,11 +61,12 @@ std::string format_backup(std::string_view verb, const Json& backup) {
 
 Result<ConsistencyLevel> parse_consistency(std::string_view text) {
   using enum ConsistencyLevel;
-  for (const ConsistencyLevel level : {quorum, local_quorum, all}) {
+  for (const ConsistencyLevel level : {quorum, local_quorum, each_quorum, all}) {
     if (text == get_consistency_level_name(level)) return level;
   }
   return make_error(ErrorCode::invalid_argument,
-                    "'consistency' must be QUORUM, LOCAL_QUORUM or ALL, not '{:.100}'", text);
+                    "'consistency' must be QUORUM, LOCAL_QUORUM, EACH_QUORUM or ALL, not '{:.100}'",
+                    text);
 }
 
 Task<Result<Json>> execute_create(AdminCall& call) {
@@ -166,10 +167,11 @@ AdminCommand make_backup_create_command() {
   return {.name = "backup-create",
           .description = "Save the schema, the roles and one copy of all rows",
           .parameters = {get_location_parameter(),
-                         {"name", "An incomplete backup is resumed. Default: the current time"},
+                         {"name", "A recently failed backup is resumed. Default: the current time"},
                          get_keyspace_parameter(),
                          get_table_parameter(),
-                         {"consistency", "Of the reads: QUORUM (default), LOCAL_QUORUM or ALL"},
+                         {"consistency",
+                          "Of the reads: QUORUM (default), LOCAL_QUORUM, EACH_QUORUM or ALL"},
                          {"segment_bytes", "The work that a failure repeats. Default: 268435456"}},
           .execute = execute_create,
           .format_result = [](const Json& result) { return format_backup("Created", result); }};

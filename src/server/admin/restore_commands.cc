@@ -44,7 +44,8 @@ Task<Result<Json>> describe_coverage(Node& node, const backup::TableList& tables
                          {"damaged_nodes", coverage.damaged_nodes},
                          {"partial_columns", coverage.partial_columns},
                          {"outdated_snapshots", coverage.outdated_snapshots},
-                         {"has_moved_keys", coverage.has_moved_keys}});
+                         {"has_moved_keys", coverage.has_moved_keys},
+                         {"has_partial_batches", coverage.has_partial_batches}});
     }
   }
   co_return Json{{"is_complete", is_complete},
@@ -109,6 +110,12 @@ std::string format_table_coverage(const Json& entry) {
     text +=
         "  An upgrade moved partition keys with omitted fields between these snapshots, so their "
         "rows may be missing. Restore another backup.\n";
+  }
+  if (entry.value("has_partial_batches", false)) {
+    text +=
+        "  These snapshots were not taken together, or without a quorum, so they may have only "
+        "parts of logged "
+        "batches. Restore another backup if that matters.\n";
   }
   if (const Json outdated = entry.value("outdated_snapshots", Json::array()); !outdated.empty()) {
     text += format_names("  These snapshots may lack deletions that others had purged", outdated) +

@@ -104,9 +104,10 @@ TEST_F(ClusterBackupTest, TruncationDuringABackupEndsItForGood) {
   wait_for_saved_segments(5);
   execute_queries({"TRUNCATE ks.t"});
   EXPECT_THAT(wait_for_error(), HasSubstr("take another one"));
-  EXPECT_THAT(get_command_error(1, "backup-create", get_create_arguments()),
-              HasSubstr("cannot be resumed"));
   EXPECT_THAT(list_objects("/manifest"), IsEmpty());
+  const Result<Json> result = run_command(1, "backup-create", get_create_arguments());
+  ASSERT_OK(result);
+  EXPECT_EQ(result->at("partition_count"), 0);
 }
 
 TEST_F(ClusterBackupTest, RestoreResumesUnlessItsTableWasTruncated) {
@@ -131,7 +132,7 @@ TEST_F(ClusterBackupTest, RestoreResumesUnlessItsTableWasTruncated) {
 TEST_F(ClusterBackupTest, VerificationNamesEveryKindOfDamage) {
   create_table(40, 1000);
   ASSERT_OK(run_command(0, "backup-create", get_create_arguments()));
-  const std::vector<fs::path> indexes = list_objects("/index");
+  const std::vector<fs::path> indexes = list_objects(".index");
   const fs::path intact_copy = directory_ / "intact";
   const std::function<void(const fs::path&)> damages[] = {
       [](const fs::path& path) { fs::remove(path); },

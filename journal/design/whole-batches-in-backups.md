@@ -1,0 +1,40 @@
+# Whole logged batches in backups and snapshots
+
+**Problem.** A backup reads its segments at different times, and snapshots their nodes. Under load, testers restored up
+to 58% of the concurrent logged batches in part.
+
+**Decision.** A hold in the metadata log makes nodes retain the record of each completed batch. A backup saves the
+mutations of those records after its last scan. The [internals](../../docs/internals/cluster-backup.md#logged-batches) list the steps.
+
+**Why each batch is whole.** Suppose that a scan saw a part of a batch, so that a quorum had its record.
+
+- If the record is still stored at the end, the backup reads it.
+- If it was deleted with a hold in its node's schema, a quorum had the copy first. The backup reads the copies after the
+  stored records, at a level that intersects that quorum.
+- Otherwise its node confirmed a schema without the hold, after a quorum had every part. The hold's barrier had not
+  passed then, so every scan began later, and after the wait for other datacenters. The scans found all parts.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A timestamp cut | Overwritten versions are gone. |
+| Refuse logged batches during a backup | It takes hours. |
+| Retain without confirming the schema | A review's model found partial batches through a stale coordinator. |
+| Write the copy and the tombstone as one mutation | It saves a write, but a read repair can spread the tombstone alone. |
+| Copies under random keys, with a TTL | The length of a backup is unknown. In the bucket, ordered by change count, one range tombstone removes them. |
+| Hold purging through the grace period of the selected tables | Every replica would need the hold before any purged, and horizons are compared across nodes. Limiting the settled time needs no state on disk, but delays all tables. |
+| Stop purging while any hold exists | Snapshots every 5 minutes would stop it for ever. Each round's leader therefore remembers its settled times by change count, and uses the last one before the oldest hold. |
+| Each node saves the retained rows that it replicates | It would have to wait for the last snapshot of all nodes. So each reads all records, and keeps those that write its ranges. |
+
+**A wrong first attempt.** The read of the record to be copied used the row's position as a range boundary, which selects
+nothing. No record was retained, and the tests under load showed 577 debits beside 440 credits.
+
+## Costs
+
+- Each logged batch confirms its schema once more in the background, with no message while its core has a lease.
+- Under a hold, it also needs one quorum read and one quorum write, and its record stays on disk.
+- In a cluster with a batch log, a hold delays purging and erasure. A failed backup's lasts for up to two hours.
+- The batch logs need a quorum in each datacenter, so both replicas of a datacenter that has two.
+- Each node's snapshot reads all retained records of the cluster.
+- During a restore, a saved mutation can appear before or after the rest of its partition.

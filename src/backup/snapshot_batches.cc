@@ -1,0 +1,155 @@
+#include "backup/snapshot_batches.h"
+
+#include "backup/table_selection.h"
+#include "base/checksum.h"
+#include "cluster/cluster_service.h"
+#include "model/features.h"
+#include "runtime/scheduling/backlog.h"
+
+namespace widecore::backup {
+namespace {
+
+// No command knows that it is the last of its backup, so the hold always expires.
+constexpr Duration kHoldLifetime = 10min;
+constexpr size_t kRecordBytes = 128_KiB;
+
+const Schema& get_schema(const BackupContext& context) {
+  return context.get_services().cluster.get_metadata()->get_schema();
+}
+
+// A node's second snapshot of one name begins another backup. Frequent snapshots would otherwise
+// renew one hold for ever.
+uint64_t choose_hold_id(BackupContext& context, std::string_view name) {
+  const BackupHolds& holds = get_schema(context).backup_holds;
+  std::erase_if(context.used_snapshot_holds, [&](const auto& entry) {
+    const auto hold = holds.find(entry.first);
+    return hold == holds.end() || hold->second.change_count != entry.second;
+  });
+  for (uint64_t round = 0;; ++round) {
+    const uint64_t hold_id = compute_hash(name, round);
+    if (!context.used_snapshot_holds.contains(hold_id)) return hold_id;
+  }
+}
+
+}  // namespace
+
+SnapshotBatches::SnapshotBatches(BackupContext& context, Snapshot& snapshot, std::string_view name,
+                                 bool is_optional)
+    : context_(context),
+      snapshot_(snapshot),
+      origin_(*snapshot.manifest.origin),
+      is_optional_(is_optional),
+      keyspaces_(list_keyspaces_with_tables(snapshot.manifest.schema)),
+      hold_id_(choose_hold_id(context, name)),
+      hold_(context, hold_id_, kHoldLifetime, keyspaces_) {}
+
+Task<Result<>> SnapshotBatches::write_files(Task<Result<>> write_data_files,
+                                            ProgressCounter& progress) {
+  if (!is_feature_enabled(get_schema(context_), Feature::backup_holds)) {
+    co_return co_await std::move(write_data_files);
+  }
+  if (const Result<> status = co_await hold_.acquire_hold(); !status) {
+    CO_RETURN_IF_ERROR(record_status(status));
+    CO_RETURN_IF_ERROR(co_await std::move(write_data_files));
+    co_return record_status(status);
+  }
+  origin_.hold_change_count = hold_.get_change_count();
+  co_return co_await hold_.run_with_renewals(
+      write_held_files(std::move(write_data_files), progress));
+}
+
+Task<Result<>> SnapshotBatches::write_held_files(Task<Result<>> write_data_files,
+                                                 ProgressCounter& progress) {
+  CO_RETURN_IF_ERROR(co_await std::move(write_data_files));
+  CO_RETURN_IF_ERROR(record_status(co_await write_batch_files(progress)));
+  context_.used_snapshot_holds[hold_id_] = hold_.get_change_count();
+  co_return Result<>();
+}
+
+Result<> SnapshotBatches::record_status(const Result<>& status) {
+  for (const std::string& keyspace : keyspaces_) {
+    if (get_schema(context_).find_table(keyspace, kBatchLogTableName)) {
+      origin_.batch_keyspaces.insert(keyspace);
+    }
+  }
+  if (status) return {};
+  origin_.hold_change_count = SnapshotOrigin::kMissingHold;
+  if (is_optional_ || origin_.batch_keyspaces.empty()) return {};
+  return make_error(status.error().code,
+                    "the snapshot may have only parts of logged batches: {}; --allow-stale-schema "
+                    "saves its data anyway",
+                    status.error().message);
+}
+
+Task<Result<>> SnapshotBatches::write_batch_files(ProgressCounter& progress) {
+  CO_RETURN_IF_ERROR(co_await hold_.confirm_hold());
+  const HeldBatchScan scan{.log_keyspaces = list_log_keyspaces(get_schema(context_), keyspaces_),
+                           .hold_change_count = hold_.get_change_count(),
+                           .part_count = get_core_count()};
+  if (scan.log_keyspaces.empty()) co_return Result<>();
+  std::vector<uint64_t> sizes;
+  WallSeconds min_creation_time = UINT32_MAX;
+  for (const Result<BatchFile>& file :
+       co_await run_on_all_cores([&] { return write_core_file(scan, progress); })) {
+    CO_RETURN_IF_ERROR(file);
+    sizes.push_back(file->size);
+    min_creation_time = std::min(min_creation_time, file->min_creation_time);
+  }
+  CO_RETURN_IF_ERROR(co_await hold_.confirm_hold());
+  snapshot_.manifest.batch_file_sizes = std::move(sizes);
+  // The snapshot may have a batch without a later deletion of its rows in another node's ranges.
+  const auto batch_time = static_cast<WallSeconds>(
+      std::max<int64_t>(0, int64_t{min_creation_time} - context_.purge_margin.count()));
+  for (auto& [keyspace, placement] : origin_.placements) {
+    for (ReplicatedRange& range : placement.ranges) {
+      range.delivered_time = std::min(range.delivered_time, std::optional(batch_time));
+    }
+  }
+  co_return Result<>();
+}
+
+Task<Result<SnapshotBatches::BatchFile>> SnapshotBatches::write_core_file(
+    HeldBatchScan scan, ProgressCounter& progress) const {
+  const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
+  scan.part_index = get_core_id();
+  CO_ASSIGN_OR_RETURN(auto file,
+                      co_await SnapshotFile<SnapshotBatchRecord>::create(snapshot_, get_core_id()));
+  BatchFile result;
+  SnapshotBatchRecord record;
+  size_t record_bytes = 0;
+  const auto append_record = [&]() -> Task<Result<>> {
+    const uint64_t previous_offset = file.get_offset();
+    record_bytes = 0;
+    CO_RETURN_IF_ERROR(co_await file.append_record(std::exchange(record, {})));
+    co_await progress.add_bytes(file.get_offset() - previous_offset);
+    co_return Result<>();
+  };
+  const auto is_selected = [&](const BatchMutation& mutation) {
+    const auto table =
+        snapshot_.manifest.schema.find_table(mutation.table->keyspace, mutation.table->name);
+    return table != nullptr && table->table_id == mutation.table->table_id;
+  };
+  const auto is_local = [&](const BatchMutation& mutation) {
+    return is_selected(mutation) &&
+           !origin_.is_foreign_token(mutation.table->keyspace, compute_token(mutation.key));
+  };
+  const auto save_batch = [&](const HeldBatch& batch) -> Task<Result<>> {
+    if (std::ranges::none_of(batch.mutations, is_local)) co_return Result<>();
+    result.min_creation_time = std::min(result.min_creation_time, batch.creation_time);
+    for (const BatchMutation& mutation : batch.mutations) {
+      if (!is_selected(mutation)) continue;
+      record.mutations.push_back(
+          {mutation.table->table_id, std::string(mutation.key), ByteBuffer(mutation.partition)});
+      record_bytes += sizeof(TableId) + mutation.key.size() + mutation.partition.size();
+      if (record_bytes >= kRecordBytes) CO_RETURN_IF_ERROR(co_await append_record());
+    }
+    co_return Result<>();
+  };
+  CO_RETURN_IF_ERROR(co_await scan_held_batches(context_.get_services(), scan, save_batch));
+  if (record_bytes != 0) CO_RETURN_IF_ERROR(co_await append_record());
+  CO_RETURN_IF_ERROR(co_await file.sync_data());
+  result.size = file.get_offset();
+  co_return result;
+}
+
+}  // namespace widecore::backup

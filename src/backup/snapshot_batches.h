@@ -1,0 +1,44 @@
+#pragma once
+
+#include "backup/backup_hold.h"
+#include "backup/progress_counter.h"
+#include "backup/snapshot_format.h"
+
+namespace widecore::backup {
+
+// Makes the snapshots of one backup hold each logged batch whole or not at all. They share a
+// BackupHold, and each ends with all mutations of the held batches that write its node's ranges.
+// Ownership: core 0, under the snapshot mutex.
+class SnapshotBatches {
+ public:
+  // `name` is empty for the default name. `snapshot` has its schema and origin. With `is_optional`,
+  // a failure is only recorded in the origin.
+  SnapshotBatches(BackupContext& context, Snapshot& snapshot, std::string_view name,
+                  bool is_optional);
+
+  // Acquires the hold, awaits `write_data_files`, and then writes the batch files.
+  // Errors: those of `write_data_files`, of BackupHoldKeeper and of scan_held_batches().
+  Task<Result<>> write_files(Task<Result<>> write_data_files, ProgressCounter& progress);
+
+ private:
+  struct BatchFile {
+    uint64_t size = 0;
+    WallSeconds min_creation_time = UINT32_MAX;  // Of its batches.
+  };
+
+  Task<Result<>> write_held_files(Task<Result<>> write_data_files, ProgressCounter& progress);
+  Task<Result<>> write_batch_files(ProgressCounter& progress);
+  Task<Result<BatchFile>> write_core_file(HeldBatchScan scan, ProgressCounter& progress) const;
+  // Updates SnapshotOrigin::batch_keyspaces. `status` is an error if the batches cannot be saved.
+  Result<> record_status(const Result<>& status);
+
+  BackupContext& context_;
+  Snapshot& snapshot_;
+  SnapshotOrigin& origin_;
+  const bool is_optional_;
+  const std::set<std::string> keyspaces_;
+  const uint64_t hold_id_;
+  BackupHoldKeeper hold_;
+};
+
+}  // namespace widecore::backup

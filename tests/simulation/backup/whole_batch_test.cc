@@ -1,0 +1,202 @@
+#include <fmt/format.h>
+
+#include "simulation/backup/cluster_backup_fixture.h"
+
+namespace widecore::server {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Each batch writes one key to ks.debits, and another partition of ks.credits. A backup reads ks.t
+// between them.
+class WholeBatchTest : public ClusterBackupTest {
+ protected:
+  WholeBatchTest() : ClusterBackupTest(/*node_count=*/5) {}
+
+  void SetUp() override {
+    ClusterBackupTest::SetUp();
+    create_batch_table("debits");
+    create_segmented_table();
+    create_batch_table("credits");
+  }
+  void create_batch_table(std::string_view name) {
+    ASSERT_OK(send_query(fmt::format(
+        "CREATE TABLE ks.{} (k int PRIMARY KEY, number int) WITH gc_grace_seconds = 0 AND "
+        "max_write_age_seconds = 0",
+        name)));
+  }
+
+  Result<ByteBuffer> send_batch() {
+    const int number = ++batch_count_;
+    return send_query(
+        fmt::format("BEGIN BATCH INSERT INTO ks.debits (k, number) VALUES ({0}, {0}); INSERT INTO "
+                    "ks.credits (k, number) VALUES (-{0}, {0}); APPLY BATCH",
+                    number),
+        ConsistencyLevel::quorum);
+  }
+  void send_batches(int count) {
+    for (int index = 0; index < count; ++index) ASSERT_OK(send_batch());
+  }
+  void run_command_beside_batches(size_t node, std::string name, AdminArguments arguments) {
+    start_command(node, std::move(name), std::move(arguments));
+    while (!result_) {
+      ASSERT_OK(send_batch());
+      simulation_.run_for(5ms);
+    }
+    ASSERT_OK(*result_);
+  }
+  // Leaves an incomplete backup that has its hold, and has read nothing.
+  void interrupt_backup_at_its_start() {
+    start_command(1, "backup-create", get_create_arguments());
+    while (get_metadata().get_schema().backup_holds.empty()) simulation_.run_for(100us);
+    cluster_.get_machine(1).kill_process();
+    ASSERT_FALSE(wait_for_result());
+    start_node(1);
+    simulation_.run_for(10s);
+  }
+
+  std::vector<std::string> select_numbers(std::string_view table) {
+    std::vector<std::string> rows =
+        select_rows(fmt::format("SELECT JSON number FROM ks.{}", table));
+    std::ranges::sort(rows);
+    return rows;
+  }
+  void truncate_tables() {
+    execute_queries({"TRUNCATE ks.debits", "TRUNCATE ks.credits", "TRUNCATE ks.t"});
+  }
+  void restore_backup() {
+    truncate_tables();
+    ASSERT_OK(run_command(0, "backup-restore", add_location()));
+  }
+  void expect_whole_batches(size_t min_count) {
+    const std::vector<std::string> debits = select_numbers("debits");
+    const std::vector<std::string> credits = select_numbers("credits");
+    EXPECT_GE(debits.size(), min_count);
+    EXPECT_TRUE(debits == credits) << debits.size() << " debits, " << credits.size() << " credits";
+  }
+
+  int batch_count_ = 0;
+};
+
+TEST_F(WholeBatchTest, BackupUnderLoadHasNoPartialBatch) {
+  send_batches(10);
+  run_command_beside_batches(1, "backup-create", get_create_arguments());
+  EXPECT_OK(run_command(2, "backup-verify", add_location()));
+  restore_backup();
+  expect_whole_batches(20);
+}
+
+TEST_F(WholeBatchTest, FirstBatchOfAKeyspaceMayFollowTheStartOfABackup) {
+  start_command(1, "backup-create", get_create_arguments());
+  wait_for_saved_segments(10);
+  send_batches(20);
+  ASSERT_FALSE(result_);
+  ASSERT_OK(wait_for_result());
+  restore_backup();
+  expect_whole_batches(1);
+}
+
+TEST_F(WholeBatchTest, ResumedBackupHasTheBatchesOfTheInterruption) {
+  send_batches(10);
+  start_command(1, "backup-create", get_create_arguments());
+  wait_for_saved_segments(40);
+  cluster_.get_machine(1).kill_process();
+  ASSERT_FALSE(wait_for_result());
+  start_node(1);
+  simulation_.run_for(10s);
+  send_batches(50);
+  simulation_.run_for(1min);
+  ASSERT_OK(run_command(2, "backup-create", get_create_arguments()));
+  restore_backup();
+  expect_whole_batches(60);
+}
+
+TEST_F(WholeBatchTest, RetainedBatchRevivesNoPurgedDeletion) {
+  send_batches(1);
+  interrupt_backup_at_its_start();
+  send_batches(20);
+  for (int number = 1; number <= batch_count_; ++number) {
+    ASSERT_OK(send_query(fmt::format("DELETE FROM ks.debits WHERE k = {}", number)));
+  }
+  run_on_all_nodes("flush");
+  simulation_.run_for(30s);
+  run_on_all_nodes("repair");
+  simulation_.run_for(30s);
+  run_on_all_nodes("compact");
+  ASSERT_OK(run_command(2, "backup-create", get_create_arguments()));
+  simulation_.run_for(20s);
+  EXPECT_LT(cluster_.read_metric(0, "widecore_purge_horizon_age_seconds"), 15);
+  restore_backup();
+  EXPECT_THAT(select_numbers("debits"), IsEmpty());
+  EXPECT_THAT(select_numbers("credits"), SizeIs(21));
+}
+
+TEST_F(WholeBatchTest, ErasureWaitsForTheRetainedBatches) {
+  send_batches(1);
+  interrupt_backup_at_its_start();
+  EXPECT_OK(run_command(0, "erase-deleted-data"));
+  send_batches(1);
+  simulation_.run_for(1s);
+  EXPECT_THAT(get_command_error(0, "erase-deleted-data"), HasSubstr("retains batches"));
+  ASSERT_OK(run_command(2, "backup-create", get_create_arguments()));
+  EXPECT_OK(run_command(0, "erase-deleted-data"));
+}
+
+TEST_F(WholeBatchTest, ConsecutiveSnapshotsUnderLoadHaveNoPartialBatch) {
+  send_batches(10);
+  for (const size_t node : cluster_.list_active_nodes()) {
+    run_command_beside_batches(node, "snapshot", {{"name", "monday"}});
+    send_batches(30);
+  }
+  truncate_tables();
+  run_on_all_nodes("restore", {{"name", "monday"}});
+  EXPECT_OK(run_command(0, "check-restore"));
+  expect_whole_batches(100);
+}
+
+TEST_F(WholeBatchTest, SnapshotsWithoutACommonHoldAreIncomplete) {
+  execute_queries({"ALTER TABLE ks.debits WITH gc_grace_seconds = 86400"});
+  send_batches(1);
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "monday"}}));
+  for (const size_t node : cluster_.list_active_nodes()) {
+    cluster_.get_machine(node).set_clock_skew(11min);
+  }
+  simulation_.run_for(30s);
+  ASSERT_THAT(get_metadata().get_schema().backup_holds, IsEmpty());
+  for (const size_t node : {1, 2, 3, 4})
+    ASSERT_OK(run_command(node, "snapshot", {{"name", "monday"}}));
+  truncate_tables();
+  run_on_all_nodes("restore", {{"name", "monday"}, {"table", "ks.debits"}});
+  EXPECT_THAT(get_command_error(0, "check-restore", {{"table", "ks.debits"}}),
+              HasSubstr("only parts of logged batches"));
+}
+
+TEST_F(WholeBatchTest, FrequentSnapshotsDoNotStopPurging) {
+  send_batches(1);
+  for (int round = 0; round < 4; ++round) {
+    run_on_all_nodes("snapshot", {{"table", "ks.debits"}});
+    simulation_.run_for(4min);
+  }
+  EXPECT_LT(cluster_.read_metric(0, "widecore_purge_horizon_age_seconds"), 11 * 60);
+}
+
+TEST_F(WholeBatchTest, SnapshotHasAColumnThatIsAddedDuringIt) {
+  // The node waits for the deliveries of a replica that does not answer.
+  cluster_.get_machine(4).pause_process();
+  start_command(1, "snapshot", {{"name", "monday"}});
+  simulation_.run_for(100ms);
+  cluster_.get_machine(1).pause_process();
+  cluster_.get_machine(4).resume_process();
+  ASSERT_OK(send_query("ALTER TABLE ks.t ADD w int"));
+  cluster_.get_machine(1).resume_process();
+  ASSERT_OK(wait_for_result());
+  execute_queries({"DROP TABLE ks.t", "CREATE TABLE ks.narrow (k int PRIMARY KEY, v text)"});
+  EXPECT_THAT(get_command_error(1, "restore",
+                                {{"name", "monday"}, {"table", "ks.t"}, {"into", "ks.narrow"}}),
+              HasSubstr("column w"));
+}
+
+}  // namespace
+}  // namespace widecore::server
