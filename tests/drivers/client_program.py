@@ -1,7 +1,8 @@
 """Runs the client program of a stock driver. scripts/build_drivers.sh builds the programs.
 
 A program connects to the address in its first argument. A second argument turns on skip_metadata
-in the drivers that have that option. It prepares each statement once, and answers each command on
+in the drivers that have that option, or, as "fallthrough", FallthroughRetryPolicy in Python.
+It prepares each statement once, and answers each command on
 its standard input with one line, which is "error ..." after a failure.
 
 KEY                   Writes ten rows, reads them in pages, and prints them.

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 from cassandra import ConsistencyLevel
 from cassandra.cluster import Cluster
+from cassandra.policies import FallthroughRetryPolicy
 from cassandra.query import PreparedStatement
 
 session = Cluster([sys.argv[1]]).connect("drivers", wait_for_all_pools=True)
@@ -17,6 +18,8 @@ def prepare_statement(text: str) -> PreparedStatement:
     statement = statements[text] = session.prepare(text)
     statement.consistency_level = ConsistencyLevel.QUORUM
     statement.fetch_size = 3
+    if sys.argv[2:] == ["fallthrough"]:
+        statement.retry_policy = FallthroughRetryPolicy()
     return statement
 
 
