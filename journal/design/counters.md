@@ -2,7 +2,7 @@
 
 **Problem.** Budget pacing needs a sum that many bidders change. A sum over 100,000 event rows took 13.6 ms, and a read followed by a write kept 181 of 1,000 concurrent increments.
 An increment must survive crashes, old and empty disks, topology changes, repair and restore without counting twice, and a counter must not grow with restarts.
-[Counter internals](../../docs/internals/counters.md) describes the result.
+[Counter internals](../../docs/internals/counters.md) describes the result. [Lineages](counter-lineages.md) and [new timestamps](counter-timestamps.md) later replaced the wait before folds, and the dating of groups.
 
 ## What is stored
 

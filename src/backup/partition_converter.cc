@@ -3,10 +3,20 @@
 #include <algorithm>
 #include <ranges>
 
+#include "model/features.h"
 #include "model/partition_transform.h"
+#include "model/table_definition.h"
 
 namespace widecore::backup {
 namespace {
+
+// 142 years in microseconds. Data can pass through 2,047 restores before its order is lost.
+constexpr Timestamp kCounterTimestampShift = Timestamp{1} << 52;
+
+Timestamp lower_timestamp(Timestamp timestamp) {
+  return std::max(timestamp, kMissingTimestamp + 1 + kCounterTimestampShift) -
+         kCounterTimestampShift;
+}
 
 // How the user types in a column may differ from those of the snapshot.
 struct UserTypeChanges {
@@ -46,7 +56,8 @@ bool is_column_compatible(const ColumnSchema& source, const ColumnSchema& target
 
 }  // namespace
 
-Result<PartitionConverter> PartitionConverter::create(const TableSchema& source,
+Result<PartitionConverter> PartitionConverter::create(const Schema& schema,
+                                                      const TableSchema& source,
                                                       const TableSchema& target, bool is_same_table,
                                                       bool skips_missing_columns) {
   if (source.partition_key_count != target.partition_key_count ||
@@ -56,6 +67,9 @@ Result<PartitionConverter> PartitionConverter::create(const TableSchema& source,
                       target.name);
   }
   PartitionConverter converter;
+  converter.lowers_timestamps_ = is_feature_enabled(schema, Feature::counter_restores) &&
+                                 is_counter_table(target) &&
+                                 !(is_same_table && source.table_id == target.table_id);
   for (const ColumnSchema& column : source.columns) {
     // Within one table, an id identifies a column also after a RENAME or an ALTER TYPE.
     const auto same = std::ranges::find(target.columns, column.id, &ColumnSchema::id);
@@ -84,12 +98,16 @@ ByteBuffer PartitionConverter::convert_partition(Bytes partition, WallSeconds no
     if (target_id == target_ids_.end()) return false;
     cell.column_id = target_id->second;
     renew_cell(cell, now, min_expiry);
+    if (lowers_timestamps_) cell.liveness.timestamp = lower_timestamp(cell.liveness.timestamp);
     return true;
   };
-  return transform_partition(
-      parse_partition(partition),
-      {convert_cell, [&](Tombstone tombstone) { return renew_tombstone(tombstone, now); },
-       [&](Liveness marker) { return raise_expiry(marker, min_expiry); }});
+  const auto convert_tombstone = [&](Tombstone tombstone) {
+    if (tombstone && lowers_timestamps_) tombstone.timestamp = lower_timestamp(tombstone.timestamp);
+    return renew_tombstone(tombstone, now);
+  };
+  return transform_partition(parse_partition(partition),
+                             {convert_cell, convert_tombstone,
+                              [&](Liveness marker) { return raise_expiry(marker, min_expiry); }});
 }
 
 }  // namespace widecore::backup

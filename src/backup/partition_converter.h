@@ -14,12 +14,16 @@ class PartitionConverter {
   // Matches columns by name. If `is_same_table`, it matches those that still exist by id, and omits
   // the dropped ones that have no match. With `skips_missing_columns`, it omits any without a
   // match. Errors: invalid_argument: the primary keys differ, or `target` lacks a column of
-  // `source`.
-  static Result<PartitionConverter> create(const TableSchema& source, const TableSchema& target,
-                                           bool is_same_table, bool skips_missing_columns);
+  // `source`. `schema` is that of this cluster.
+  static Result<PartitionConverter> create(const Schema& schema, const TableSchema& source,
+                                           const TableSchema& target, bool is_same_table,
+                                           bool skips_missing_columns);
 
   const std::vector<std::string>& get_skipped_columns() const { return skipped_columns_; }
   bool is_column_restored(ColumnId source_id) const { return target_ids_.contains(source_id); }
+  // Counters from another table id get timestamps below all of the target's, in unchanged order. So
+  // no restored deletion removes an increment of the target, whose deletions remove them all.
+  bool lowers_timestamps() const { return lowers_timestamps_; }
 
   // `partition` must be valid. Tombstones get the deletion time `now`. Expiry times are part of the
   // order of a cell's versions, and stay unless they precede `min_expiry`, a result of
@@ -29,6 +33,7 @@ class PartitionConverter {
  private:
   std::map<ColumnId, ColumnId> target_ids_;  // By source id. Dropped columns are absent.
   std::vector<std::string> skipped_columns_;
+  bool lowers_timestamps_ = false;
 };
 
 }  // namespace widecore::backup

@@ -1,6 +1,7 @@
 #include "backup/restore.h"
 
 #include "backup/backup_context.h"
+#include "backup/counter_restore_check.h"
 #include "backup/partition_converter.h"
 #include "backup/partition_restorer.h"
 #include "backup/restore_ledger.h"
@@ -265,6 +266,7 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
   if (!request.allows_purged_deletions) {
     CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(context, targets, summary.targets));
     CO_RETURN_IF_ERROR(check_snapshot_kept_deletions(targets));
+    CO_RETURN_IF_ERROR(co_await check_counter_deletions(context, manifest, targets));
   }
 
   CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));

@@ -104,9 +104,9 @@ Result<RestoreTargets> match_tables(const SnapshotManifest& manifest, const Sche
     }
     // Clusters that applied the same statements have equal table UUIDs.
     const bool is_same_table = is_same_cluster && source->uuid == target->uuid;
-    ASSIGN_OR_RETURN(
-        PartitionConverter converter,
-        PartitionConverter::create(*source, *target, is_same_table, request.skips_missing_columns));
+    ASSIGN_OR_RETURN(PartitionConverter converter,
+                     PartitionConverter::create(schema, *source, *target, is_same_table,
+                                                request.skips_missing_columns));
     for (const std::string& column : converter.get_skipped_columns()) {
       summary.skipped_columns.push_back(fmt::format("{}.{}", format_table_name(*target), column));
     }

@@ -13,9 +13,9 @@
 //   base    tag group_id                                          min_generation total
 //   shard   tag group_id generation incarnation row_set_id        version total
 //
-// The tag is a byte, and the other fields are big-endian 64-bit integers. Totals wrap around. The
-// cells of a group have one timestamp, so the larger value wins. A base replaces the shards of its
-// group below its `min_generation`.
+// The tag is a byte, and the other fields are big-endian 64-bit integers. Totals wrap around. All
+// versions of a cell have one timestamp, so the larger value wins. A base replaces the shards of
+// its group below its `min_generation`.
 namespace widecore {
 
 // No other path of these sizes starts with this byte.
@@ -23,6 +23,10 @@ inline constexpr char kCounterPathTag = 1;
 inline constexpr size_t kCounterBasePathSize = 9;
 inline constexpr size_t kCounterShardPathSize = 33;
 inline constexpr size_t kCounterValueSize = 16;
+
+// A counter timestamp is *settled* if it is at most this far after the purge horizon. Tombstones
+// that a read may omit are below that limit, and those that can still arrive are not.
+inline constexpr Timestamp kSettledCounterOffset = 2'000'000;
 
 struct CounterBase {
   uint64_t group_id = 0;

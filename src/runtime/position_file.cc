@@ -21,6 +21,11 @@ constexpr size_t kMaxSpanBytes = 48_KiB;
 // Stands for a file that is missing or fails its checksum.
 constexpr uint64_t kNoHash = 0;
 
+// The words of a core that follow those of StorePosition.
+constexpr size_t kLineageIdIndex = 5;
+constexpr size_t kLineageStartIndex = 6;
+constexpr size_t kUnsyncedWriteCountIndex = 7;
+
 // A process may be killed between any two stores, so their order matters.
 using Word = std::atomic<uint64_t>;
 // By ReplacementStep: the last contents that have completed it. The disk may have any of them.
@@ -89,6 +94,10 @@ class PositionFile {
     }
     if (!has_same_files || contents.unsaved_state_mask != 0) invalidate();
     contents.unsaved_state_mask = 0;
+    for (auto& words : contents.store_positions) {
+      if (words[kUnsyncedWriteCountIndex] != 0) words[kLineageIdIndex] = 0;
+      words[kUnsyncedWriteCountIndex] = 0;
+    }
     if (!has_same_files && !has_last_boot) {
       contents.owner_hash = 0;
       for (CoreId core = 0; core < kMaxCoreCount; ++core) clear_store_positions(core);
@@ -108,6 +117,7 @@ class PositionFile {
   void invalidate() {
     contents.span_byte_count = 0;
     contents.is_raft_state_verified = 0;
+    for (auto& words : contents.store_positions) words[kLineageIdIndex] = 0;
     is_valid_ = false;
   }
 
@@ -245,6 +255,29 @@ void record_store_position(StorePosition kind, uint64_t value) {
   if (file == nullptr) return;
   file->contents.store_positions[get_core_id()][std::to_underlying(kind)].store(
       value, std::memory_order_release);
+}
+
+std::optional<StoreLineage> find_store_lineage() {
+  const PositionFile* const file = find_position_file();
+  if (file == nullptr) return std::nullopt;
+  const auto& words = file->contents.store_positions[get_core_id()];
+  return StoreLineage{words[kLineageIdIndex], static_cast<int64_t>(words[kLineageStartIndex])};
+}
+
+void record_store_lineage(StoreLineage lineage) {
+  PositionFile* const file = find_position_file();
+  if (file == nullptr) return;
+  auto& words = file->contents.store_positions[get_core_id()];
+  words[kLineageIdIndex] = 0;
+  words[kLineageStartIndex] = lineage.start_microseconds;
+  words[kLineageIdIndex] = lineage.id;
+}
+
+void record_unsynced_lineage_writes(uint64_t write_count) {
+  PositionFile* const file = find_position_file();
+  if (file == nullptr) return;
+  file->contents.store_positions[get_core_id()][kUnsyncedWriteCountIndex].store(
+      write_count, std::memory_order_release);
 }
 
 void record_file_replacement(const std::string& path, Bytes contents, ReplacementStep step) {

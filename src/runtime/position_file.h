@@ -71,6 +71,18 @@ void check_store_position(StorePosition kind, uint64_t value, bool is_damaged);
 // Call it when `value` is durable, before acknowledging anything that depends on it.
 void record_store_position(StorePosition kind, uint64_t value);
 
+// A lineage is one unbroken history of a core's store, across processes. It ends whenever the store
+// may lack something that it once had, or that its process had sent to another node.
+struct StoreLineage {
+  uint64_t id = 0;  // 0 if the last one has ended.
+  int64_t start_microseconds = 0;
+};
+// These are for the calling core. Returns nothing if the process has no position file.
+std::optional<StoreLineage> find_store_lineage();
+void record_store_lineage(StoreLineage lineage);
+// If the process ends while `write_count` is not 0, so does the lineage.
+void record_unsynced_lineage_writes(uint64_t write_count);
+
 // The steps of replace_file(), which reports them itself.
 enum class ReplacementStep : uint8_t { written, renamed, synced };
 void record_file_replacement(const std::string& path, Bytes contents, ReplacementStep step);

@@ -39,9 +39,10 @@ class TableClient {
 
   // Tombstones and expired cells are copied too, because they must still hide delayed writes.
   Task<Result<>> copy_partition(Bytes source_key, Bytes target_key) {
-    CO_ASSIGN_OR_RETURN(const backup::PartitionConverter converter,
-                        backup::PartitionConverter::create(table_, table_, /*is_same_table=*/true,
-                                                           /*skips_missing_columns=*/false));
+    CO_ASSIGN_OR_RETURN(
+        const backup::PartitionConverter converter,
+        backup::PartitionConverter::create(Schema(), table_, table_, /*is_same_table=*/true,
+                                           /*skips_missing_columns=*/false));
     ByteBuffer ranges;
     while (true) {
       const ReadCommand command{.key = make_key(source_key),

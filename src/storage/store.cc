@@ -639,6 +639,7 @@ void Store::set_loss_listener(std::function<void(LostSpan)> listener) {
 }
 
 Task<Result<>> Store::clear_lost_span(LostSpan lost) {
+  record_store_lineage({});
   // The cache may still have data that was not restored.
   co_await components_.remove_cached_span(lost.span);
   co_return co_await components_.tree->clear_lost_span(lost);

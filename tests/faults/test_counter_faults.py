@@ -43,7 +43,6 @@ def wait_for_increments(load: CounterLoad, count: int = 300) -> None:
 def test_increments_count_once_through_faults(
     private_namespaces: None, start_cluster: Callable[[ClusterOptions], LocalCluster]
 ) -> None:
-    # A leader folds only once the purge horizon has passed its start.
     settings = {"write_timeout_ms": 1000, "purge_margin_s": 4}
     cluster = start_cluster(ClusterOptions(memory_per_core="128M", settings=settings))
     first, second, third = cluster.nodes

@@ -13,6 +13,7 @@ from feature_campaign.counter_batches import (
     CounterWorkload,
     WideCounterWorkload,
 )
+from feature_campaign.counter_resets import ResetCounterWorkload
 from feature_campaign.recording import Request, Workload
 from feature_campaign.registers import VERSION_KEY, RegisterWorkload, Switch, Write
 from feature_campaign.runner import Campaign
@@ -98,6 +99,30 @@ def test_wide_counter_check(rows: Rows, expected_kinds: list[str]) -> None:
         Batch(TIMED_OUT, [STATIC_CELL, (1, "first"), (0, "second")]),
     ]
     assert list_problem_kinds(workload, rows) == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("deletion", "rows", "expected_kinds"),
+    [
+        (Request(start=1.5, end=2.5), [(0, 0, 1, 1, None)], []),
+        (Request(start=1.5, end=2.5), [], []),
+        (Request(start=1.5, end=2.5), [(0, None, 1, None, None)], ["partial batch"]),
+        (Request(level="ONE", start=0, end=0.5, outcome=Outcome.OK), [], ["wrong count"]),
+        (Request(start=2.2, end=2.5, outcome=Outcome.OK), [(0, 0, 1, 1, None)], ["wrong count"]),
+    ],
+)
+def test_reset_counter_check(deletion: Request, rows: Rows, expected_kinds: list[str]) -> None:
+    workload = ResetCounterWorkload("ks.t")
+    workload.batches[0] = [Batch(ACKNOWLEDGED, [STATIC_CELL, (0, "first")])]
+    workload.deletions[0] = [(deletion, None)]
+    assert sorted(set(list_problem_kinds(workload, rows))) == expected_kinds
+
+
+def test_reset_counter_check_finds_a_read_that_goes_back() -> None:
+    workload = ResetCounterWorkload("ks.t")
+    workload.batches[0] = [Batch(TIMED_OUT, [(0, "first")])]
+    workload.reads.append(Request(keys=[0], start=2, end=2.5, rows=[(0, 0, None, 1, None)]))
+    assert list_problem_kinds(workload, []) == ["wrong count"]
 
 
 def test_features_keep_their_promises_during_faults(

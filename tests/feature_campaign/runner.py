@@ -1,5 +1,6 @@
 """Runs all workloads, refreshes and backups during faults, and checks the recorded requests."""
 
+import itertools
 import random
 import threading
 import time
@@ -11,16 +12,18 @@ from dataclasses import dataclass
 
 from faults.history import Outcome
 from feature_campaign import counter_batches, registers
+from feature_campaign.counter_resets import ResetCounterWorkload
 from feature_campaign.injector import Injector, wait_until_ready
 from feature_campaign.logged_batches import LoggedBatchWorkload
 from feature_campaign.procedures import (
     Refresher,
+    draw_host,
     repeat_backup_command,
     repeat_request,
     repeat_statement,
 )
 from feature_campaign.recording import Client, Request, Workload
-from harness.cluster import LocalCluster, Node
+from harness.cluster import LocalCluster, Node, run_widecore
 
 CLIENTS_PER_NODE_AND_WORKLOAD = 2
 BATCH_REPLAY_TIMEOUT_S = 45
@@ -46,10 +49,13 @@ class Campaign:
             "refresh.current", MAX_BACKDATING_S, is_alias=True, read_level=read_level
         )
         self._cluster, self._stop_event = cluster, threading.Event()
+        self.resets = ResetCounterWorkload("saved.resets")
+        self.restore_count = 0
         self._saved_workloads: list[Workload] = [
             registers.RegisterWorkload("saved.plain", MAX_BACKDATING_S),
             counter_batches.CounterWorkload("saved.counters"),
             counter_batches.WideCounterWorkload("saved.wide"),
+            self.resets,
         ]
         self.batches = LoggedBatchWorkload(self.alias.table, read_level)
         self.workloads: list[Workload] = [self.alias, self.batches, *self._saved_workloads]
@@ -74,10 +80,11 @@ class Campaign:
             for node in self._cluster.nodes * CLIENTS_PER_NODE_AND_WORKLOAD
             for workload in self.workloads
         ]
-        with ThreadPoolExecutor(len(clients) + 2) as executor:
+        with ThreadPoolExecutor(len(clients) + 3) as executor:
             tasks = [executor.submit(self._run_client, *client) for client in clients]
             tasks.append(executor.submit(self._refresher.refresh_until, self._stop_event))
             tasks.append(executor.submit(self._take_backups, backup_interval_s))
+            tasks.append(executor.submit(self._restore_snapshots))
             try:
                 for name in names:
                     injector.inject_fault(name)
@@ -130,6 +137,17 @@ class Campaign:
                     time.sleep(0.02)
                 elif not is_write:
                     workload.reads.append(request)
+
+    def _restore_snapshots(self) -> None:
+        """Restores a counter table into itself, which must change no acknowledged increment."""
+        for index in itertools.count():
+            host, name = draw_host(self._cluster), f"--name=resets{index}"
+            for command in ("snapshot", "restore", "delete-snapshot"):
+                if self._stop_event.wait(random.uniform(0, 1)):
+                    return
+                flags = [f"--table={self.resets.table}"] if command == "snapshot" else []
+                result = run_widecore("admin", "--host", host, command, name, *flags, check=False)
+                self.restore_count += command == "restore" and result.returncode == 0
 
     def _take_backups(self, interval_s: float) -> None:
         while not self._stop_event.wait(interval_s):

@@ -28,8 +28,8 @@ def test_statements_add_and_subtract(session: Session) -> None:
     session.execute("UPDATE t SET s = s + 1 WHERE p = 2")
     session.execute(session.prepare(ADD), (UNSET_VALUE, 1, 9))
     assert select_rows(session, "SELECT * FROM t WHERE p IN (1, 2)") == [
-        *[(1, 1, 7, 15, 0), (1, 2, 7, -2, None), (1, 3, 7, -2, None)],
-        *[(2, 2, 8, -2, None), (2, 3, 8, -2, None)],
+        *[(1, 1, 14, 15, 0), (1, 2, 14, -2, None), (1, 3, 14, -2, None)],
+        *[(2, 2, 15, -2, None), (2, 3, 15, -2, None)],
     ]
     for query, expected in [
         ("SELECT sum(a), min(a), max(a), count(b) FROM t WHERE p = 1", (11, -2, 15, 1)),
@@ -38,6 +38,34 @@ def test_statements_add_and_subtract(session: Session) -> None:
         ("SELECT cast(a AS text), cast(a AS double) FROM t WHERE p = 1 LIMIT 1", ("15", 15.0)),
     ]:
         assert select_rows(session, query) == [expected]
+
+
+@pytest.mark.parametrize(
+    ("terms", "values", "expected"),
+    [
+        ("- 30 + 10", (), 80),
+        ("- 30 - 10", (), 60),
+        ("-30 + 10", (), 80),
+        ("+ 30 - 10 + 1", (), 121),
+        ("- 3 * 4 + 5 - 2 * 3 - -1", (), 88),
+        ("- ? + ? - ?", (30, 10, 4), 76),
+    ],
+)
+def test_terms_apply_from_the_left(
+    session: Session, terms: str, values: tuple[int, ...], expected: int
+) -> None:
+    session.execute(CREATE_TABLE)
+    session.execute("UPDATE t SET a += 100 WHERE p = 1 AND c = 1")
+    session.execute(session.prepare(f"UPDATE t SET a = a {terms} WHERE p = 1 AND c = 1"), values)
+    assert select_rows(session, "SELECT a FROM t") == [(expected,)]
+
+
+def test_static_counter_counts_once_for_each_row(session: Session) -> None:
+    session.execute(CREATE_TABLE)
+    session.execute("UPDATE t SET s += 5, a += 5 WHERE p = 1 AND c IN (1, 2, 3)")
+    session.execute("UPDATE t SET s -= 1, a -= 1 WHERE p = 1 AND c IN (3, 4, 3)")
+    session.execute("UPDATE t SET s += 100, a += 100 WHERE p = 1 AND c IN ()")
+    assert select_rows(session, "SELECT max(s), sum(a) FROM t") == [(13, 13)]
 
 
 def test_value_wraps_around(session: Session) -> None:
@@ -84,7 +112,7 @@ def test_batch_whose_counters_need_several_reads(session: Session) -> None:
     for _ in range(3):
         session.execute(add, (range(10_000),))
     assert select_rows(session, "SELECT count(*), min(a), max(a), max(s) FROM t WHERE p = 1") == [
-        (10_000, 3, 3, 3)
+        (10_000, 3, 3, 30_000)
     ]
 
 
@@ -113,6 +141,7 @@ def test_invalid_statements_change_nothing(session: Session) -> None:
     session.execute(CREATE_TABLE)
     session.execute("CREATE TABLE plain (p int PRIMARY KEY, v bigint)")
     session.execute("CREATE TABLE keys (p int PRIMARY KEY)")
+    session.execute("CREATE TABLE sets (p int PRIMARY KEY, v set<int>)")
     key, insert = "WHERE p = 1 AND c = 1", "INSERT INTO plain (p) VALUES (1)"
     for statement, message in [
         ("CREATE TABLE x (p counter PRIMARY KEY, a counter)", "cannot be a counter"),
@@ -140,6 +169,7 @@ def test_invalid_statements_change_nothing(session: Session) -> None:
         (f"DELETE FROM t USING TIMESTAMP 5 {key}", "USING TIMESTAMP"),
         ("UPDATE plain SET v = v + 1 WHERE p = 1", "invalid arithmetic"),
         ("UPDATE plain SET v = v -1 WHERE p = 1", "invalid arithmetic"),
+        ("UPDATE sets SET v = v - {1} + {2} WHERE p = 1", "type"),
         ("SELECT writetime(a) FROM t", "counter column a"),
         ("SELECT ttl(a) FROM t", "counter column a"),
         (f"BEGIN BATCH {ADD_ONE} APPLY BATCH", "BEGIN COUNTER BATCH"),

@@ -145,9 +145,11 @@ Task<Result<>> restore_parts(SegmentReader& reader, const TableSchema& table,
 Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader, const SegmentJob& job,
                                SegmentResult& result) {
   // The sender has refused a missing column, unless its operator has allowed that.
-  CO_ASSIGN_OR_RETURN(const PartitionConverter converter,
-                      PartitionConverter::create(*job.source, *job.target, job.is_same_table,
-                                                 /*skips_missing_columns=*/true));
+  CO_ASSIGN_OR_RETURN(
+      const PartitionConverter converter,
+      PartitionConverter::create(context.get_services().cluster.get_metadata()->get_schema(),
+                                 *job.source, *job.target, job.is_same_table,
+                                 /*skips_missing_columns=*/true));
   PartitionRestorer restorer(context, job.min_expiry);
   const Result<> read_status = co_await restore_parts(reader, *job.target, converter, restorer);
   const Result<> write_status = co_await restorer.wait_for_writes();

@@ -67,6 +67,10 @@ Result<> BoundModification::bind_times(Timestamp timestamp, TtlOrigin ttl_origin
   const WallSeconds expiry =
       std::max(std::min(now, ttl_origin.first_attempt_time) + ttl, ttl_origin.min_expiry);
   times_ = {{timestamp, ttl == 0 ? 0 : expiry, ttl}, {timestamp, now}};
+  // Reads omit a tombstone by its deletion time, and later increments must still follow it then.
+  if (plan_.has_counter_table && timestamp / 1'000'000 > now) [[unlikely]] {
+    times_.tombstone.deletion_time = timestamp / 1'000'000;
+  }
   return {};
 }
 
@@ -145,6 +149,8 @@ Result<Bytes> BoundModification::encode_partition(size_t max_bytes, Bytes curren
                   {plan_.scope == Scope::partition_deletion ? times_.tombstone : Tombstone()});
   } else {
     CellCollector collector(times_, context_.arena, /*marks_list_assignments=*/true);
+    // A statement increments a static counter once for each of its rows.
+    if (plan_.scope == Scope::rows) collector.set_delta_factor(prefixes_.size());
     RETURN_IF_ERROR(collector.apply_operations(
         plan_.static_operations, CellCursor(stored.header.static_cells), context_, list_segments_));
     append_header(output, {}, collector.get_cells());

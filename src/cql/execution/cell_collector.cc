@@ -218,7 +218,7 @@ Result<> CellCollector::add_delta(const ColumnOperation& operation, Value value,
   ByteBuffer buffer;
   append_big_endian<uint64_t>(buffer,
                               segments.generate_segment(/*is_prepend=*/false).discriminator);
-  append_big_endian(buffer, delta);
+  append_big_endian(buffer, static_cast<uint64_t>(delta) * delta_factor_);
   const Bytes bytes = arena_.store_buffer(std::move(buffer));
   add_cell(column, bytes.substr(0, kCounterDeltaPathSize), bytes.substr(kCounterDeltaPathSize));
   return {};

@@ -40,6 +40,9 @@ class CellCollector {
   Result<> apply_operations(std::span<const ColumnOperation> operations, CellCursor current_cells,
                             EvaluationContext& context, ListSegmentGenerator& segments);
 
+  // Later increments and decrements count `factor` times.
+  void set_delta_factor(uint64_t factor) { delta_factor_ = factor; }
+
   // Adds the cells that hold `value` in `column`, and no tombstone.
   void add_value(const ColumnSchema& column, Bytes value, const ListSegment& segment = {}) {
     if (column.type.is_multi_cell()) return add_elements(column, value, segment);
@@ -75,6 +78,7 @@ class CellCollector {
   const WriteTimes& times_;
   ValueArena& arena_;
   const bool marks_list_assignments_;
+  uint64_t delta_factor_ = 1;
   absl::InlinedVector<Cell, 8> cells_;
 };
 

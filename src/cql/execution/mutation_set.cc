@@ -60,6 +60,18 @@ Result<> check_timestamp_floor(const ExecutionServices& services, const TableSch
                     timestamp, table.keyspace, table.name);
 }
 
+// Returns a level that implies both `requested` and EACH_QUORUM.
+ConsistencyLevel raise_to_each_quorum(ConsistencyLevel requested, const ReplicaMap& replica_map) {
+  using enum ConsistencyLevel;
+  const bool needs_all_replicas =
+      requested == all ||
+      ((requested == two || requested == three) &&
+       std::to_underlying(requested) >= replica_map.get_settings().get_total_factor());
+  if (requested == serial || requested == local_serial) return requested;
+  if (!needs_all_replicas) return each_quorum;
+  return replica_map.get_next_placement() == nullptr ? requested : all;
+}
+
 bool needs_new_plan(const Result<>& status) {
   return !status && status.error().retry_action == RetryAction::replan;
 }
@@ -356,6 +368,9 @@ Task<Result<>> MutationSet::write_mutation(const TableMutation& pending,
   if (pending.alias != nullptr) {
     options.consistency =
         raise_alias_consistency(options.consistency, *pending.replica_map, *converted_metadata_);
+  }
+  if (has_counter_deletion_) [[unlikely]] {
+    options.consistency = raise_to_each_quorum(options.consistency, *pending.replica_map);
   }
   return services_.coordinator.write(*pending.replica_map, pending.mutation, options);
 }

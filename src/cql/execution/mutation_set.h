@@ -29,6 +29,8 @@ class MutationSet {
   }
   // INSERT JSON also writes the columns that it does not name.
   void record_json_insert() { has_json_insert_ = true; }
+  // Every later increment must find the deletion, so it needs a majority in each datacenter.
+  void record_counter_deletion() { has_counter_deletion_ = true; }
   // The two keys are forms of one partition key; see cql/execution/legacy_keys.h.
   void record_key_forms(Bytes first, Bytes second) {
     key_forms_ = {std::string(first), std::string(second)};
@@ -98,6 +100,7 @@ class MutationSet {
   bool writes_in_order_ = false;
   WriteOutcome outcome_ = WriteOutcome::not_applied;  // Of all parts and attempts.
   bool has_json_insert_ = false;
+  bool has_counter_deletion_ = false;
 };
 
 }  // namespace widecore::cql

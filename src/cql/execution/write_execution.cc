@@ -9,6 +9,7 @@
 #include "cql/execution/bound_values.h"
 #include "cql/execution/legacy_keys.h"
 #include "cql/execution/mutation_set.h"
+#include "model/counter_cells.h"
 #include "model/merge.h"
 #include "replication/coordinator.h"
 
@@ -16,6 +17,9 @@ namespace widecore::cql {
 namespace {
 
 using protocol::OperationKind;
+
+// With a purge margin of a few seconds, ordinary delays must not refuse the deletion of a counter.
+constexpr Duration kMinRefusedDeletionLag = 30s;
 
 // Returns the wall clock's offset at the assignment of `timestamp`, if the clock has stepped since.
 std::optional<Duration> find_outdated_wall_offset(Timestamp timestamp, ArrivalInterval arrival) {
@@ -105,25 +109,25 @@ class WriteSet {
   // Errors: overloaded: `time_` is too imprecise to give the write a timestamp or an expiry.
   Result<> check_time_precision() const;
   // Checks that the request may contain `plan`, and limits its `timestamp`.
-  // Errors: invalid_argument.
-  Result<> admit_counter_statement(const ModificationPlan& plan,
-                                   std::optional<Timestamp>& timestamp);
+  // Errors: invalid_argument. not_ready: the timestamp of a deletion is too old.
+  Result<> admit_counter_statement(const ModificationPlan& plan, Timestamp& timestamp);
   BoundModification make_modification(const ModificationPlan& plan) {
     return {plan, context_, list_segments_};
   }
   Result<> bind_modification(const ModificationPlan& plan, BoundModification& modification) {
     RETURN_IF_ERROR(clock_status_);
-    ASSIGN_OR_RETURN(std::optional<Timestamp> timestamp, apply_using_clause(plan.using_plan));
+    ASSIGN_OR_RETURN(const std::optional<Timestamp> client_timestamp,
+                     apply_using_clause(plan.using_plan));
+    Timestamp timestamp = client_timestamp.value_or(time_.assigned_timestamp);
     if (plan.has_counter_table || operation_ == OperationKind::counter_write) [[unlikely]] {
       RETURN_IF_ERROR(admit_counter_statement(plan, timestamp));
     } else {
       has_other_tables_ = true;
     }
-    RETURN_IF_ERROR(
-        modification.bind_values(timestamp.value_or(time_.assigned_timestamp), ttl_origin_));
-    mutations_.record_timestamp(timestamp.value_or(time_.assigned_timestamp));
+    RETURN_IF_ERROR(modification.bind_values(timestamp, ttl_origin_));
+    mutations_.record_timestamp(timestamp);
     if (plan.json) mutations_.record_json_insert();
-    if (timestamp && !modification.has_ttl()) return {};
+    if (client_timestamp && !modification.has_ttl()) return {};
     return check_time_precision();
   }
   Result<> add_mutation(const ModificationPlan& plan, const ReplicaMap& replica_map, Bytes key,
@@ -216,8 +220,7 @@ Result<> WriteSet::check_time_precision() const {
                     imprecision / 1ms);
 }
 
-Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan,
-                                           std::optional<Timestamp>& timestamp) {
+Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan, Timestamp& timestamp) {
   if (!plan.has_counter_table || has_other_tables_) {
     return make_invalid_error(
         "a COUNTER BATCH, or a batch that changes a counter table, cannot change a table without "
@@ -231,9 +234,22 @@ Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan,
   if (has_using_timestamp_) {
     return make_invalid_error("USING TIMESTAMP is not supported on a batch of counter tables");
   }
-  // Later increments must find a deletion in order to follow it, and reads omit old tombstones.
-  constexpr Timestamp kMaxLead = 1'000'000;
-  if (timestamp) timestamp = std::min(*timestamp, time_.latest + kMaxLead);
+  // A deletion must cover all settled shards, or it could split a statement. The horizon stays a
+  // margin before every write that can still arrive.
+  const Duration max_lag = services_.options.purge_margin - kSettledCounterOffset * 1us;
+  if (is_deletion(plan)) {
+    // Raising the timestamp instead would let a repeated copy remove later increments.
+    const Duration lag = (time_.earliest - std::max<Timestamp>(timestamp, 0)) * 1us;
+    if (lag > std::max(max_lag, kMinRefusedDeletionLag)) {
+      return make_error(ErrorCode::not_ready,
+                        "the timestamp of a deletion in counter table {}.{} is {} s before this "
+                        "node's clock, which purge_margin_s does not allow; correct the clock, or "
+                        "send no client timestamp",
+                        plan.table->keyspace, plan.table->name, lag / 1s);
+    }
+    mutations_.record_counter_deletion();
+  }
+  timestamp = std::max(timestamp, time_.earliest - to_microseconds(max_lag));
   if (request_kind_ != OperationKind::write || !is_deletion(plan)) {
     operation_ = OperationKind::counter_write;
   }

@@ -294,10 +294,12 @@ bool is_at_prepend_target(const ParseCursor& cursor) {
          !is_iso_duration(cursor.peek_lexeme(1).text);
 }
 
-// Parses a left-associative chain of the binary operators `symbols`.
+// Parses a left-associative chain of the binary operators `symbols`. If `result_symbols` is given,
+// it has the operator that the result applies for each.
 Expression parse_operations(ParseCursor& cursor, ExpressionContext context,
                             std::string_view symbols,
-                            Expression (*parse_operand)(ParseCursor&, ExpressionContext)) {
+                            Expression (*parse_operand)(ParseCursor&, ExpressionContext),
+                            std::string_view result_symbols = {}) {
   Expression expression = parse_operand(cursor, context);
   while (true) {
     const Lexeme& lexeme = cursor.peek_lexeme();
@@ -306,7 +308,8 @@ Expression parse_operations(ParseCursor& cursor, ExpressionContext context,
         (!context.allows_columns && is_at_prepend_target(cursor))) {
       return expression;
     }
-    const char symbol = cursor.consume_lexeme().text[0];
+    char symbol = cursor.consume_lexeme().text[0];
+    if (!result_symbols.empty()) symbol = result_symbols[symbols.find(symbol)];
     expression = make_operation(symbol, std::move(expression), parse_operand(cursor, context));
     cursor.check_depth(context.depth - 1 + measure_depth(expression));
   }
@@ -362,8 +365,12 @@ Expression parse_assigned_value(ParseCursor& cursor) {
   if ((is_addition || cursor.is_at("-", 1)) && cursor.is_at_identifier()) {
     Expression column = parse_column(cursor);
     cursor.consume_lexeme();
-    return make_binary_expression(is_addition ? ExpressionKind::add : ExpressionKind::subtract,
-                                  std::move(column), parse_term(cursor));
+    if (is_addition) {
+      return make_binary_expression(ExpressionKind::add, std::move(column), parse_term(cursor));
+    }
+    // `c - a + b` subtracts `a - b`.
+    return make_binary_expression(ExpressionKind::subtract, std::move(column),
+                                  parse_operations(cursor, {}, "+-", parse_product, "-+"));
   }
   // In `c = c -1`, the minus sign is part of the number.
   if (cursor.peek_lexeme(1).kind == LexemeKind::integer && cursor.is_at_identifier() &&

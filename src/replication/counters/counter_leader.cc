@@ -1,6 +1,7 @@
 #include "replication/counters/counter_leader.h"
 
 #include "base/logging.h"
+#include "cluster/clock/clock_gate.h"
 #include "model/timestamp_floors.h"
 #include "runtime/unix_time.h"
 
@@ -14,6 +15,16 @@ constexpr size_t kMaxQueuedBytes = 8_MiB;
 constexpr size_t kBatchOverheadBytes = 512;
 constexpr size_t kMaxConcurrentFoldCount = 16;
 constexpr Duration kFoldTimeout = 2s;
+// A lineage that started further in the future has a time from before a correction of the clocks.
+constexpr Duration kMaxLineageLead = 1s;
+
+// Returns a level at which the read of a round finds every successful deletion. Those reach a
+// majority in each datacenter, which includes the leader's.
+ConsistencyLevel select_read_level(ConsistencyLevel write_level) {
+  const bool counts_replicas =
+      write_level <= ConsistencyLevel::three || write_level == ConsistencyLevel::local_one;
+  return counts_replicas ? ConsistencyLevel::local_quorum : write_level;
+}
 
 }  // namespace
 
@@ -54,17 +65,32 @@ Task<Result<>> CounterLeader::apply_deltas(Mutation mutation, RequestOptions opt
             {.required = 1}});
 }
 
+// A base hides every version of the shards below it. So a leader continues and folds only groups
+// whose whole history is in its store, and no snapshot or returning disk can have more of those.
+Result<> CounterLeader::update_lineage() {
+  lineage_ = find_store_lineage().value_or(lineage_);
+  const cluster::ClockGate& clock = cluster_.get_clock_gate();
+  const Result<cluster::VerifiedTime> time = clock.get_verified_time();
+  if (!time) return lineage_.id == 0 ? Result<>(std::unexpected(time.error())) : Result<>();
+  const int64_t now = time->get_microseconds() + to_microseconds(clock.get_clock_correction());
+  if (lineage_.id == 0 || lineage_.start_microseconds > now + to_microseconds(kMaxLineageLead)) {
+    lineage_ = {get_random()() | 1, now - to_microseconds(get_monotonic_time() - start_time_)};
+    record_store_lineage(lineage_);
+  }
+  return {};
+}
+
 // A shard continues from its last version in the local store, so it ends when that may be lost.
-CounterWriter CounterLeader::get_writer(TableId table_id) {
+Result<CounterWriter> CounterLeader::get_writer(TableId table_id) {
   if (std::exchange(discard_count_, store_.get_discard_count()) != discard_count_) {
     incarnation_ = 0;
-    incarnation_start_time_ = get_monotonic_time();
+    lineage_ = {};  // Only the position file tells whether it continues.
   }
   while (incarnation_ == 0) incarnation_ = get_random()();
+  RETURN_IF_ERROR(update_lineage());
   // With the table id, a restore into another table brings no shards of its writers.
-  return {
-      compute_hash(cluster_.get_metadata()->get_local_node().host_id.view(), table_id.get_value()),
-      incarnation_};
+  return CounterWriter{compute_hash(serialize(lineage_.id), table_id.get_value()), incarnation_,
+                       lineage_.start_microseconds};
 }
 
 // A total repeats earlier increments, so it must not arrive after a tombstone that covers them has
@@ -74,14 +100,13 @@ CounterWriter CounterLeader::get_writer(TableId table_id) {
 CounterSet::TimestampBounds CounterLeader::get_timestamp_bounds(const TableSchema& table,
                                                                 Token token,
                                                                 WallSeconds creation_time) const {
-  // A read may omit tombstones from before the horizon. Their timestamps are below this offset.
-  constexpr Timestamp kHorizonOffset = 2'000'000;
   const Timestamp floor =
       cluster_.get_metadata()->get_schema().timestamp_floors->get_write_floor(table);
   const int64_t horizon =
       local_replica_.get_purge_hooks().get_cleanup_rule(table.table_id, token).replicated_horizon;
   const bool knows_purgeable_tombstones = horizon + table.options.gc_grace_seconds >= creation_time;
-  return {std::max(floor + 1, horizon * 1'000'000 + kHorizonOffset),
+  const Timestamp max_settled = horizon * 1'000'000 + kSettledCounterOffset;
+  return {max_settled, std::max(floor + 1, max_settled),
           knows_purgeable_tombstones ? kMissingTimestamp : floor + 1};
 }
 
@@ -108,6 +133,7 @@ Task<> CounterLeader::run_rounds(Queues::iterator queue, Token token) {
     if (!batch->status && batch->status.error().may_be_applied()) {
       co_await local_replica_.wait_until_synced();
     }
+    if (batch->has_started_write) record_unsynced_lineage_writes(--unsynced_write_count_);
     queued_bytes_ -= kBatchOverheadBytes + batch->partitions.size();
     co_await yield_if_needed();
   }
@@ -145,16 +171,17 @@ Task<Result<>> CounterLeader::read_all_versions(const PartitionKey& key, Request
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(planner_.plan_request(*map, key, options, Operation::write, plan));
   if (counters.is_empty()) co_return {};
+  if (lineage_.id == 0) std::ignore = co_await cluster_.get_clock_gate().wait_for_verified_time();
   CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/true, counters));
   // If the store has discarded data during the read, this is a new incarnation, without shards.
-  writer = get_writer(key.table_id);
-  if (is_single_replica_level(options.consistency)) co_return {};
+  CO_ASSIGN_OR_RETURN(writer, get_writer(key.table_id));
+  options.consistency = select_read_level(options.consistency);
   options.has_blocking_read_repair = false;
   co_return co_await read_counters(key, options, /*is_local=*/false, counters);
 }
 
 Task<Result<>> CounterLeader::run_round(const PartitionId& partition_id, Token token,
-                                        const Batch& batch) {
+                                        Batch& batch) {
   const PartitionKey key{partition_id.first, token, partition_id.second};
   // A failed round discards the shared row set, which may have deletions that were not applied.
   CounterSet counters(shared_row_sets_.take_row_set(partition_id));
@@ -180,30 +207,22 @@ Task<Result<>> CounterLeader::run_round(const PartitionId& partition_id, Token t
   const ByteBuffer partition = co_await counters.encode_totals(writer, bounds);
   CO_ASSIGN_OR_RETURN(const auto map, find_replica_map(key));
   options.requires_local_replica = true;
+  batch.has_started_write = true;
+  record_unsynced_lineage_writes(++unsynced_write_count_);
   CO_RETURN_IF_ERROR(co_await writes_.coordinate_write(*map, {key, partition}, options));
   if (std::optional<SharedRowSet> row_set = counters.take_shared_row_set()) {
     shared_row_sets_.store_row_set(partition_id, std::move(*row_set));
   }
   if (counters.needs_fold() && can_start_fold(*map, key)) {
     CounterSet keys = co_await counters.copy_foldable_counters();
-    spawn(run_fold(partition_id, token, std::move(keys), writer, batch.options));
+    spawn(run_fold(partition_id, token, std::move(keys), writer, options));
   }
   co_return {};
 }
 
-// A base would hide such a write in its own counter, and not in the others that the write changes.
-// After a purge round, replicas refuse its replay, and an old disk that has it is discarded.
-bool CounterLeader::has_cutoff_passed_incarnation_start(const PartitionKey& key) const {
-  const int64_t horizon =
-      local_replica_.get_purge_hooks().get_cleanup_rule(key.table_id, key.token).replicated_horizon;
-  const Duration age = get_monotonic_time() - incarnation_start_time_;
-  return horizon * 1'000'000 > get_wall_microseconds() - to_microseconds(age);
-}
-
 bool CounterLeader::can_start_fold(const ReplicaMap& replica_map, const PartitionKey& key) {
   ReplicaPlan plan;
-  return has_cutoff_passed_incarnation_start(key) &&
-         folding_partitions_.size() < kMaxConcurrentFoldCount &&
+  return folding_partitions_.size() < kMaxConcurrentFoldCount &&
          !folding_partitions_.contains({key.table_id, std::string(key.bytes)}) &&
          replica_map.get_next_placement() == nullptr &&
          directory_.plan_request(replica_map, key.token, ConsistencyLevel::all, Operation::read,

@@ -6,6 +6,7 @@
 #include "replication/counters/counter_set.h"
 #include "replication/read/read_coordinator.h"
 #include "replication/write/write_coordinator.h"
+#include "runtime/position_file.h"
 
 namespace widecore::replication {
 
@@ -38,10 +39,13 @@ class CounterLeader {
     ByteBuffer partitions;   // Each with its size.
     Event is_finished;
     Result<> status;
+    bool has_started_write = false;
   };
   using Queues = std::map<PartitionId, std::list<std::shared_ptr<Batch>>>;
 
-  CounterWriter get_writer(TableId table_id);
+  // Errors: not_ready: a new lineage needs a verified clock.
+  Result<CounterWriter> get_writer(TableId table_id);
+  Result<> update_lineage();
   CounterSet::TimestampBounds get_timestamp_bounds(const TableSchema& table, Token token,
                                                    WallSeconds creation_time) const;
   // Errors: stale_metadata. not_ready: this node is no replica of `key`.
@@ -49,7 +53,7 @@ class CounterLeader {
 
   // Runs rounds until `queue` is empty, and then erases it.
   Task<> run_rounds(Queues::iterator queue, Token token);
-  Task<Result<>> run_round(const PartitionId& partition_id, Token token, const Batch& batch);
+  Task<Result<>> run_round(const PartitionId& partition_id, Token token, Batch& batch);
   // Adds the stored data to `counters`: that of this replica, or else that at the level of
   // `options`.
   Task<Result<>> read_counters(const PartitionKey& key, const RequestOptions& options,
@@ -57,8 +61,6 @@ class CounterLeader {
   Task<Result<>> read_all_versions(const PartitionKey& key, RequestOptions options,
                                    CounterSet& counters, CounterWriter& writer);
 
-  // Whether no write of an earlier incarnation can still reach a replica of `key`.
-  bool has_cutoff_passed_incarnation_start(const PartitionKey& key) const;
   bool can_start_fold(const ReplicaMap& replica_map, const PartitionKey& key);
   Task<> run_fold(PartitionId partition, Token token, CounterSet counters, CounterWriter writer,
                   RequestOptions options);
@@ -77,8 +79,10 @@ class CounterLeader {
   size_t queued_bytes_ = 0;
   std::set<PartitionId> folding_partitions_;
   SharedRowSetCache shared_row_sets_;
+  const MonotonicTime start_time_ = get_monotonic_time();
+  StoreLineage lineage_;
+  size_t unsynced_write_count_ = 0;  // Of rounds, which other replicas may have already.
   uint64_t incarnation_ = 0;
-  MonotonicTime incarnation_start_time_ = get_monotonic_time();
   uint64_t discard_count_ = 0;  // Of the store, at the start of the incarnation.
 
   Counter& request_count_ = register_counter("widecore_counter_requests_total",

@@ -4,6 +4,7 @@
 #include <array>
 #include <tuple>
 
+#include "base/assert.h"
 #include "base/checksum.h"
 #include "model/cell_merge.h"
 #include "model/merge.h"
@@ -27,7 +28,7 @@ constexpr size_t kMaxSharedStatementBytes = 32_KiB;
 constexpr size_t kMaxSharedWriteBytes = 64_KiB;
 constexpr size_t kMaxSharedWriteFactor = 8;
 
-// The cells of one counter that one node has written with one timestamp.
+// The cells of one counter with one group id.
 struct Group {
   CounterBase base;
   absl::InlinedVector<CounterShard, 2> shards;  // Sorted, so their generations ascend.
@@ -43,9 +44,15 @@ uint64_t compute_group_id(const CounterWriter& writer, Timestamp timestamp) {
   return add_to_hash(writer.owner_id, timestamp);
 }
 
+// The raised group has the shards whose statements need a later timestamp than the group of
+// `timestamp` has. Each has its own timestamp as its generation, and the base has `timestamp`.
+uint64_t compute_raised_group_id(const CounterWriter& writer, Timestamp timestamp) {
+  return add_to_hash(compute_group_id(writer, timestamp), 1);
+}
+
 // `cells` are reconciled.
-Group collect_group(std::span<const Cell> cells, const CounterWriter& writer, Timestamp timestamp) {
-  Group group{{compute_group_id(writer, timestamp)}};
+Group collect_group(std::span<const Cell> cells, uint64_t group_id) {
+  Group group{{group_id}};
   for (const Cell& cell : cells) {
     if (is_counter_base(cell) && decode_counter_base(cell).group_id == group.base.group_id) {
       group.base = decode_counter_base(cell);
@@ -63,18 +70,18 @@ size_t count_own_shards(const Group& group, const CounterWriter& writer, uint64_
   });
 }
 
-// Returns the timestamp of the group that `writer` continues or joins. A counter keeps one
-// timestamp if possible, so that it needs one group for each node and a deletion removes all.
-std::optional<Timestamp> select_timestamp(std::span<const Cell> cells, const CounterWriter& writer,
-                                          Timestamp min_timestamp) {
-  std::optional<std::pair<bool, Timestamp>> best;
+// Returns the timestamp of the latest group of `writer`, if it is at least `min_timestamp`.
+std::optional<Timestamp> find_own_timestamp(std::span<const Cell> cells,
+                                            const CounterWriter& writer, Timestamp min_timestamp) {
+  std::optional<Timestamp> latest;
   for (const Cell& cell : cells) {
     const Timestamp timestamp = cell.liveness.timestamp;
-    if (!is_counter_shard(cell) || timestamp < min_timestamp) continue;
-    const bool is_own = decode_counter_shard(cell).group_id == compute_group_id(writer, timestamp);
-    best = std::max(best, std::optional(std::pair(is_own, timestamp)));
+    if (is_counter_shard(cell) && timestamp >= min_timestamp && latest < timestamp &&
+        decode_counter_shard(cell).group_id == compute_group_id(writer, timestamp)) {
+      latest = timestamp;
+    }
   }
-  return best ? std::optional(best->second) : std::nullopt;
+  return latest;
 }
 
 // Returns the generation of the shards that get deltas. It is the highest, so `writer` never
@@ -94,18 +101,19 @@ bool has_equal_path(const CounterShard& left, const CounterShard& right) {
          std::tie(right.group_id, right.generation, right.incarnation, right.row_set_id);
 }
 
-// Sorts `memberships` by row set, and adds up those of each.
-void merge_memberships(auto& memberships) {
-  std::ranges::sort(memberships, {}, [](const auto& entry) { return entry.row_set_id; });
-  size_t count = 0;
-  for (const auto& entry : memberships) {
-    if (count == 0 || memberships[count - 1].row_set_id != entry.row_set_id) {
-      memberships[count++] = entry;
-    } else if (entry.delta) {
-      memberships[count - 1].delta = memberships[count - 1].delta.value_or(0) + *entry.delta;
-    }
+void sort_unique_ids(auto& ids) {
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+}
+
+// Returns the base that replaces the shards of `group` below `generation`, if there are any.
+std::optional<CounterBase> fold_group(const Group& group, uint64_t generation) {
+  if (group.shards.empty() || group.shards.front().generation >= generation) return std::nullopt;
+  CounterBase base{group.base.group_id, generation, group.base.total};
+  for (const CounterShard& shard : group.shards) {
+    if (shard.generation < generation) base.total += shard.total;
   }
-  memberships.resize(count);
+  return base;
 }
 
 using Deltas = absl::InlinedVector<std::pair<Bytes, Cell>, 4>;  // With their positions.
@@ -193,6 +201,7 @@ Task<> CounterSet::add_deltas(Bytes partition) {
     row_set_id = compute_hash(deletions, row_set_id);
   }
   if (deltas.empty()) co_return;
+  const uint64_t statement_id = row_set_id;
   if ((!has_only_deltas || deltas.front().first != deltas.back().first) &&
       partition.size() <= kMaxSharedStatementBytes) {
     shareable_bytes_ += partition.size();
@@ -204,12 +213,11 @@ Task<> CounterSet::add_deltas(Bytes partition) {
   }
   for (const auto& [position, cell] : deltas) {
     State& state = counters_[{std::string(position), cell.column_id}];
-    if (state.memberships.empty() || state.memberships.back().row_set_id != row_set_id) {
-      state.memberships.push_back({row_set_id, 0});
+    if (state.deltas.empty() || state.deltas.back().row_set_id != row_set_id ||
+        state.deltas.back().statement_id != statement_id) {
+      state.deltas.push_back({row_set_id, statement_id});
     }
-    *state.memberships.back().delta += load_big_endian<uint64_t>(cell.value.data());
-    const Timestamp timestamp = cell.liveness.timestamp;
-    state.timestamp = std::min(state.timestamp.value_or(timestamp), timestamp);
+    state.deltas.back().amount += load_big_endian<uint64_t>(cell.value.data());
     co_await yield_if_needed();
   }
 }
@@ -222,17 +230,16 @@ Task<> CounterSet::complete_row_sets(const TableSchema& table) {
     if (column.is_primary_key()) continue;
     (column.kind == ColumnKind::regular ? regular_ids : static_ids).push_back(column.id);
   }
-  const auto add_row = [&](Bytes position, std::span<const Membership> memberships) {
+  const auto add_row = [&](Bytes position, std::span<const uint64_t> row_set_ids) {
     for (const ColumnId id : position.empty() ? static_ids : regular_ids) {
-      State& state = counters_[{std::string(position), id}];
-      for (const Membership& entry : memberships) state.memberships.push_back({entry.row_set_id});
-      merge_memberships(state.memberships);
+      counters_[{std::string(position), id}].row_set_ids.assign(row_set_ids.begin(),
+                                                                row_set_ids.end());
     }
   };
   const bool uses_shared_row_set = shared_row_set_ && shareable_bytes_ > 0;
   if (uses_shared_row_set) {
     for (ByteReader reader(shared_row_set_->positions); !reader.is_at_end();) {
-      add_row(reader.read_sized_bytes(), std::array{Membership{shared_row_set_->id}});
+      add_row(reader.read_sized_bytes(), std::array{shared_row_set_->id});
       co_await yield_if_needed();
     }
     shared_row_set_->positions.clear();
@@ -244,14 +251,14 @@ Task<> CounterSet::complete_row_sets(const TableSchema& table) {
   for (auto entry = counters_.begin(); entry != counters_.end();) {
     const std::string& position = entry->first.first;
     const auto row_end = counters_.upper_bound({position, kMaxColumnId});
-    absl::InlinedVector<Membership, 4> memberships;
+    absl::InlinedVector<uint64_t, 4> row_set_ids;
     for (; entry != row_end; ++entry) {
-      std::ranges::copy(entry->second.memberships, std::back_inserter(memberships));
+      std::ranges::copy(entry->second.row_set_ids, std::back_inserter(row_set_ids));
+      for (const Delta& delta : entry->second.deltas) row_set_ids.push_back(delta.row_set_id);
     }
-    merge_memberships(memberships);
-    add_row(position, memberships);
-    if (uses_shared_row_set &&
-        std::ranges::binary_search(memberships, shared_row_set_->id, {}, &Membership::row_set_id)) {
+    sort_unique_ids(row_set_ids);
+    add_row(position, row_set_ids);
+    if (uses_shared_row_set && std::ranges::binary_search(row_set_ids, shared_row_set_->id)) {
       append_sized_bytes(shared_row_set_->positions, position);
     }
     co_await yield_if_needed();
@@ -261,8 +268,10 @@ Task<> CounterSet::complete_row_sets(const TableSchema& table) {
 Task<CounterSet> CounterSet::copy_foldable_counters() const {
   CounterSet copy;
   for (const auto& [key, state] : counters_) {
-    if (!state.fold_limit) continue;
-    copy.counters_.emplace_hint(copy.counters_.end(), key, State{.fold_limit = state.fold_limit});
+    if (!state.needs_fold()) continue;
+    copy.counters_.emplace_hint(
+        copy.counters_.end(), key,
+        State{.group_timestamp = state.group_timestamp, .fold_limit = state.fold_limit});
     co_await yield_if_needed();
   }
   co_return copy;
@@ -332,50 +341,86 @@ Task<> CounterSet::resolve_row_set_ids(Timestamp min_continued_group) {
       counter.tombstone_hash =
           add_to_hash(compute_hash(key.first, key.second), state.tombstone.timestamp);
     }
-    for (const Membership& membership : state.memberships) {
-      Exclusions& row_set = exclusions_by_row_set[membership.row_set_id];
+    for (const uint64_t id : state.row_set_ids) {
+      Exclusions& row_set = exclusions_by_row_set[id];
       row_set.tombstone_hash += counter.tombstone_hash;
       row_set.max_ended_group = std::max(row_set.max_ended_group, counter.max_ended_group);
     }
     co_await yield_if_needed();
   }
+  const auto resolve_id = [&](uint64_t& id) {
+    const Exclusions& row_set = exclusions_by_row_set[id];
+    id = add_to_hash(id, partition_deletion_timestamp_);
+    id = add_to_hash(id, row_set.tombstone_hash);
+    id = add_to_hash(id, row_set.max_ended_group);
+  };
   for (auto& [key, state] : counters_) {
-    for (Membership& membership : state.memberships) {
-      uint64_t& id = membership.row_set_id;
-      const Exclusions& row_set = exclusions_by_row_set[id];
-      id = add_to_hash(id, partition_deletion_timestamp_);
-      id = add_to_hash(id, row_set.tombstone_hash);
-      id = add_to_hash(id, row_set.max_ended_group);
-    }
-    merge_memberships(state.memberships);
+    for (uint64_t& id : state.row_set_ids) resolve_id(id);
+    for (Delta& delta : state.deltas) resolve_id(delta.row_set_id);
+    sort_unique_ids(state.row_set_ids);
     co_await yield_if_needed();
   }
 }
 
-void CounterSet::update_shards(State& state, const CounterWriter& writer, TimestampBounds bounds,
+// Raised shards do not count here, so a recent timestamp does not spread through a static counter.
+Task<> CounterSet::select_timestamps(CounterWriter writer, TimestampBounds bounds) {
+  for (auto& [key, state] : counters_) {
+    if (state.deltas.empty()) continue;
+    state.group_timestamp = find_own_timestamp(state.cells, writer, bounds.min_continued_group)
+                                .value_or(std::max({state.tombstone.timestamp + 1,
+                                                    bounds.min_new_group, writer.min_timestamp}));
+    if (state.group_timestamp > bounds.max_settled) {
+      for (const Delta& delta : state.deltas) {
+        Timestamp& timestamp =
+            statement_timestamps_.try_emplace(delta.statement_id, kMissingTimestamp).first->second;
+        timestamp = std::max(timestamp, state.group_timestamp);
+      }
+    }
+    co_await yield_if_needed();
+  }
+}
+
+void CounterSet::update_shards(State& state, const CounterWriter& writer, Timestamp max_settled,
                                Shards& shards) {
-  const Timestamp timestamp =
-      select_timestamp(state.cells, writer, bounds.min_continued_group)
-          .value_or(
-              std::max({*state.timestamp, state.tombstone.timestamp + 1, bounds.min_new_group}));
-  const Group group = collect_group(state.cells, writer, timestamp);
+  const Group group = collect_group(state.cells, compute_group_id(writer, state.group_timestamp));
+  const Group raised_group =
+      collect_group(state.cells, compute_raised_group_id(writer, state.group_timestamp));
   const uint64_t generation = select_generation(group, writer);
-  const size_t stored_count = shards.size();
-  for (const auto& [row_set_id, delta] : state.memberships) {
-    if (!delta) continue;
-    CounterShard shard{group.base.group_id, generation, writer.incarnation, row_set_id};
-    const std::span stored(shards.data(), stored_count);
-    const auto entry = std::ranges::upper_bound(stored, shard, {}, &Shards::value_type::first);
-    const bool is_stored = entry != stored.end() && has_equal_path(entry->first, shard);
-    CounterShard& target = is_stored ? entry->first : shards.emplace_back(shard, timestamp).first;
-    ++target.version;
-    target.total += *delta;
+  for (const Delta& delta : state.deltas) {
+    const auto unsettled = statement_timestamps_.find(delta.statement_id);
+    const Timestamp timestamp =
+        unsettled == statement_timestamps_.end() ? state.group_timestamp : unsettled->second;
+    WIDECORE_ASSERT(timestamp > state.tombstone.timestamp && timestamp >= state.group_timestamp &&
+                    (timestamp <= max_settled) == (unsettled == statement_timestamps_.end()));
+    CounterShard shard{group.base.group_id, generation, writer.incarnation, delta.row_set_id};
+    if (timestamp != state.group_timestamp) {
+      // A raised group is folded only beside its ordinary one. Its base is ahead of the statement
+      // only after reset-purge-fence.
+      if (!group.shards.empty() &&
+          std::cmp_greater_equal(timestamp, raised_group.base.min_generation)) {
+        shard.group_id = raised_group.base.group_id;
+        shard.generation = timestamp;
+      } else {
+        shard.group_id = compute_group_id(writer, timestamp);
+        shard.generation = select_generation(collect_group(state.cells, shard.group_id), writer);
+      }
+    }
+    auto* entry = std::ranges::lower_bound(shards, shard, {}, &Shards::value_type::first);
+    if (entry == shards.end() || !has_equal_path(entry->first, shard)) {
+      entry = shards.emplace(entry, shard, timestamp);
+    }
+    ++entry->first.version;
+    entry->first.total += delta.amount;
   }
-  std::ranges::sort(shards);
   if (!group.shards.empty() && group.shards.front().generation < generation) {
-    state.fold_limit = {timestamp, generation};
-    needs_fold_ = true;
+    state.fold_limit.generation = generation;
   }
+  for (const CounterShard& shard : raised_group.shards) {
+    if (std::cmp_less_equal(shard.generation, max_settled)) {
+      state.fold_limit.raised_generation = shard.generation + 1;
+    }
+  }
+  needs_fold_ |= state.needs_fold();
 }
 
 // A round reads all shards of its counters anyway, so a shared row set may grow until the write has
@@ -399,6 +444,7 @@ Task<ByteBuffer> CounterSet::encode_totals(CounterWriter writer, TimestampBounds
     co_await add_version(other_changes);
   }
   co_await resolve_row_set_ids(bounds.min_continued_group);
+  co_await select_timestamps(writer, bounds);
   RowEncoder encoder;
   for (auto& [key, state] : counters_) {
     Shards shards;
@@ -408,13 +454,12 @@ Task<ByteBuffer> CounterSet::encode_totals(CounterWriter writer, TimestampBounds
       const CounterShard shard = decode_counter_shard(cell);
       if (shard.incarnation != writer.incarnation) continue;
       ++shard_count;
-      if (std::ranges::binary_search(state.memberships, shard.row_set_id, {},
-                                     &Membership::row_set_id)) {
+      if (std::ranges::binary_search(state.row_set_ids, shard.row_set_id)) {
         shards.emplace_back(shard, cell.liveness.timestamp);
       }
     }
     const size_t continued_count = shards.size();
-    if (state.timestamp) update_shards(state, writer, bounds, shards);
+    if (!state.deltas.empty()) update_shards(state, writer, bounds.max_settled, shards);
     if (shards.size() > continued_count) {
       shard_count += shards.size() - continued_count;
       max_grown_shard_count_ = std::max(max_grown_shard_count_, shard_count);
@@ -432,20 +477,23 @@ Task<ByteBuffer> CounterSet::encode_totals(CounterWriter writer, TimestampBounds
 }
 
 // All replicas have a shard of `writer` at the limit, so every later incarnation gets a higher
-// generation. The shards below it therefore acknowledge no further increment.
+// generation. The shards below it therefore acknowledge no further increment. Nor do settled raised
+// shards, and any further deletion covers those together with their base.
 Task<ByteBuffer> CounterSet::encode_fold(CounterWriter writer) {
   RowEncoder encoder;
   for (auto& [key, state] : counters_) {
-    const auto [timestamp, generation] = *state.fold_limit;
-    const Group group =
-        collect_group(reconcile_cells(state.cells, state.tombstone), writer, timestamp);
-    if (count_own_shards(group, writer, generation) > 0 &&
-        group.shards.front().generation < generation) {
-      CounterBase base{group.base.group_id, generation, group.base.total};
-      for (const CounterShard& shard : group.shards) {
-        if (shard.generation < generation) base.total += shard.total;
-      }
-      encoder.add_cell(key, timestamp, base);
+    const std::span<const Cell> cells = reconcile_cells(state.cells, state.tombstone);
+    const Timestamp timestamp = state.group_timestamp;
+    const Group group = collect_group(cells, compute_group_id(writer, timestamp));
+    const Group raised_group = collect_group(cells, compute_raised_group_id(writer, timestamp));
+    std::array bases{fold_group(group, state.fold_limit.generation),
+                     fold_group(raised_group, state.fold_limit.raised_generation)};
+    if (count_own_shards(group, writer, state.fold_limit.generation) == 0) bases[0].reset();
+    // A deletion has removed the group, and would remove the base of raised shards that outlive it.
+    if (group.shards.empty()) bases[1].reset();
+    if (raised_group.base.group_id < group.base.group_id) std::swap(bases[0], bases[1]);
+    for (const std::optional<CounterBase>& base : bases) {
+      if (base) encoder.add_cell(key, timestamp, *base);
     }
     co_await yield_if_needed();
   }

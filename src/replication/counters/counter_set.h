@@ -16,9 +16,11 @@ namespace widecore::replication {
 
 // Identifies the shards that one core writes to one table.
 struct CounterWriter {
-  uint64_t owner_id = 0;  // Equal for all processes of the node.
+  uint64_t owner_id = 0;  // Equal for all processes of one StoreLineage.
   // Never 0. It ends with the process, and whenever the core's store may have lost a shard.
   uint64_t incarnation = 0;
+  // The start of the lineage. It follows every deletion that a rollback of the disks has lost.
+  Timestamp min_timestamp = kMissingTimestamp;
 
   bool operator==(const CounterWriter&) const = default;
 };
@@ -28,6 +30,9 @@ struct CounterWriter {
 //
 // A total includes earlier statements, which a replica may have missed. So a shard counts only the
 // statements of one row set, and a mutation that changes it has all shards of that row set.
+//
+// No deletion may fall between the timestamps of one statement's shards. So they are all settled,
+// or all equal. See docs/internals/counters.md.
 class CounterSet {
  public:
   // `shared_row_set` is from take_shared_row_set() of the partition's previous round.
@@ -46,7 +51,9 @@ class CounterSet {
   Task<> add_stored_data(ByteBuffer partition);
 
   struct TimestampBounds {
-    Timestamp min_new_group = kMissingTimestamp;
+    // Every deletion that the stored data may lack has at least this timestamp.
+    Timestamp max_settled = kMissingTimestamp;
+    Timestamp min_new_group = kMissingTimestamp;  // At least `max_settled`.
     Timestamp min_continued_group = kMissingTimestamp;
   };
   // Returns a partition with the deletions, and with the new totals of the shards of `writer`. The
@@ -67,23 +74,28 @@ class CounterSet {
  private:
   // The position is empty for a static column.
   using Key = std::pair<std::string, ColumnId>;
-  // A counter's part in one row set.
-  struct Membership {
+  // The sum that some statements on equal rows add to one counter.
+  struct Delta {
     uint64_t row_set_id = 0;
-    std::optional<uint64_t> delta;
+    uint64_t statement_id = 0;  // The id of their row set if it were not shared.
+    uint64_t amount = 0;
   };
-  // The shards of the group of `timestamp` below `generation` get no further increment.
+  // The shards of these groups get no further increment below these generations. 0 folds nothing.
   struct FoldLimit {
-    Timestamp timestamp = kMissingTimestamp;
     uint64_t generation = 0;
+    uint64_t raised_generation = 0;
   };
   struct State {
-    absl::InlinedVector<Membership, 1> memberships;
-    // The earliest of the deltas' timestamps, if there are any.
-    std::optional<Timestamp> timestamp;
+    absl::InlinedVector<uint64_t, 2> row_set_ids;
+    absl::InlinedVector<Delta, 1> deltas;
+    Timestamp group_timestamp = kMissingTimestamp;  // Set only if there are deltas.
     Tombstone tombstone;  // Of the partition, a range or the row. Later also that of the column.
     absl::InlinedVector<Cell, 4> cells;
-    std::optional<FoldLimit> fold_limit;
+    FoldLimit fold_limit;
+
+    bool needs_fold() const {
+      return fold_limit.generation != 0 || fold_limit.raised_generation != 0;
+    }
   };
   using Shards = absl::InlinedVector<std::pair<CounterShard, Timestamp>, 2>;
   class RowEncoder;
@@ -91,12 +103,16 @@ class CounterSet {
   Task<> add_version(Bytes partition);
   // Reconciles the cells, and replaces each row set id by the one that its shards have.
   Task<> resolve_row_set_ids(Timestamp min_continued_group);
+  // Chooses the group of each counter that has deltas, and fills `statement_timestamps_`.
+  Task<> select_timestamps(CounterWriter writer, TimestampBounds bounds);
   // Adds the deltas of `state` to `shards`, which are sorted and remain so.
-  void update_shards(State& state, const CounterWriter& writer, TimestampBounds bounds,
+  void update_shards(State& state, const CounterWriter& writer, Timestamp max_settled,
                      Shards& shards);
   void update_shared_row_set(size_t write_size);
 
   std::map<Key, State> counters_;
+  // By Delta::statement_id: the timestamp of all shards of a statement that is not settled.
+  std::map<uint64_t, Timestamp> statement_timestamps_;
   std::deque<ByteBuffer> stored_partitions_;
   std::vector<ByteBuffer> other_changes_;  // The parts of the requests that are not deltas.
   Timestamp partition_deletion_timestamp_ = kMissingTimestamp;

@@ -28,7 +28,7 @@ TEST(PurgeHoldTest, HoldOfOneTableEndsAfterItsGracePeriodAndADay) {
 TEST(PurgeHoldTest, WithoutAHoldOnlyPastExpiryTimesAreRaised) {
   const TableSchema table{.columns = {{.name = "s", .kind = ColumnKind::static_column}}};
   const backup::PartitionConverter converter =
-      backup::PartitionConverter::create(table, table, true, false).value();
+      backup::PartitionConverter::create(Schema(), table, table, true, false).value();
   const auto encode_cell = [](Liveness liveness, Bytes value) {
     Cell cell{.liveness = liveness, .value = value};
     ByteBuffer partition;

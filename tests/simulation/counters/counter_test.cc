@@ -7,6 +7,7 @@
 #include "model/partition_format.h"
 #include "protocol/request.h"
 #include "runtime/unix_time.h"
+#include "server/admin/admin_client.h"
 #include "simulation/framework/direct_request.h"
 #include "simulation/framework/simulated_cluster.h"
 #include "storage/store.h"
@@ -18,15 +19,23 @@ namespace {
 using enum ConsistencyLevel;
 using testing::ElementsAre;
 
+MATCHER(IsUnavailable, "") { return !arg && arg.error().code == ErrorCode::unavailable; }
+
 size_t count_cells(CellCursor cursor) {
   size_t cell_count = 0;
   for (Cell cell; cursor.read_next(cell);) ++cell_count;
   return cell_count;
 }
 
-// One counter on three nodes of one core.
+// One counter with three replicas, on nodes of one core.
 class CounterTest : public testing::Test {
  protected:
+  explicit CounterTest(size_t node_count = 3)
+      : settings{.core_counts = std::vector<uint32_t>(node_count, 1),
+                 .storage_memory_percent = 2,
+                 .max_disk_latency = 100us,
+                 .request_timeout = 500ms} {}
+
   void SetUp() override {
     cluster.start_all_nodes();
     wait_for_all_nodes();
@@ -45,7 +54,6 @@ class CounterTest : public testing::Test {
         [&] { return std::ranges::all_of(cluster.list_active_nodes(), is_ready); }, 2min));
     simulation.run_for(1s);
   }
-  // A leader folds only once the purge horizon has passed its start.
   void wait_for_purge_horizon() { simulation.run_for(15min); }
   void restart_node(size_t node) {
     cluster.get_machine(node).kill_process();
@@ -108,10 +116,7 @@ class CounterTest : public testing::Test {
   }
 
   Simulation simulation{1};
-  const Settings settings{.core_counts = {1, 1, 1},
-                          .storage_memory_percent = 2,
-                          .max_disk_latency = 100us,
-                          .request_timeout = 500ms};
+  const Settings settings;
   SimulatedCluster cluster{simulation, settings};
 };
 
@@ -119,8 +124,6 @@ TEST_F(CounterTest, HasTwoCellsForEachNodeAfterAnyNumberOfRestarts) {
   constexpr int kRestartCount = 30;
   for (int restart = 0; restart < kRestartCount; ++restart) {
     const size_t node = restart % 3;
-    // The shards of several processes can await one fold.
-    if (restart < 3 || restart >= kRestartCount - 3) wait_for_purge_horizon();
     ASSERT_OK(add_delta(node, 1));
     simulation.run_for(100ms);
     if (restart % 4 == 0) ASSERT_OK(cluster.run_on_stores(node, &storage::Store::flush_memtables));
@@ -142,23 +145,59 @@ TEST_F(CounterTest, FoldsOnlyWhenAllReplicasAreUp) {
   EXPECT_EQ(count_stored_cells(0), 4);
   cluster.start_node(2);
   wait_for_all_nodes();
-  wait_for_purge_horizon();
   ASSERT_OK(add_delta(0, 1));
   simulation.run_for(1s);
   EXPECT_EQ(count_stored_cells(2), 2);
   EXPECT_EQ(read_total(2), 5);
 }
 
-TEST_F(CounterTest, IsolatedNodeCountsAtOne) {
+TEST_F(CounterTest, EachRebootAddsOneCell) {
+  for (size_t count = 1; count <= 3; ++count) {
+    ASSERT_OK(add_delta(0, 1));
+    simulation.run_for(1s);
+    EXPECT_EQ(count_stored_cells(0), count);
+    cluster.get_machine(0).cut_power();
+    cluster.start_node(0);
+    wait_for_all_nodes();
+  }
+  EXPECT_EQ(read_total(1), 3);
+}
+
+TEST_F(CounterTest, IsolatedNodeNeitherCountsNorDeletes) {
   ASSERT_OK(add_delta(0, 1));
   cluster.isolate_node(0);
   simulation.run_for(10s);
-  ASSERT_OK(add_delta(0, 10, one));
-  ASSERT_OK(add_delta(1, 100));
-  EXPECT_EQ(add_delta(0, 1000).error().code, ErrorCode::unavailable);
+  for (const ConsistencyLevel level : {any, one, local_one, two, local_quorum, quorum}) {
+    EXPECT_THAT(add_delta(0, 10, level), IsUnavailable());
+    EXPECT_THAT(execute_query(0, "DELETE FROM ks.t WHERE k = 'k'", level), IsUnavailable());
+  }
+  ASSERT_OK(add_delta(1, 100, one));
+  EXPECT_THAT(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", three), IsUnavailable());
   cluster.end_isolations();
   wait_for_all_nodes();
-  EXPECT_EQ(read_total(2), 111);
+  EXPECT_EQ(read_total(2), 101);
+}
+
+// Node 0 gets each deletion only after the increment that follows it, if it asks no other replica.
+TEST_F(CounterTest, IncrementFollowsADeletionAtAnyLevels) {
+  for (const size_t node : {0, 2}) {
+    simulation.set_link_delay(cluster.get_machine(1), cluster.get_machine(node),
+                              node == 0 ? 60ms : 20ms);
+  }
+  for (const std::string_view deletion :
+       {"DELETE FROM ks.t WHERE k = 'k'",
+        "BEGIN COUNTER BATCH DELETE total FROM ks.t WHERE k = 'k' APPLY BATCH"}) {
+    for (const auto& [deletion_level, increment_level] :
+         {std::pair(quorum, local_one), std::pair(one, quorum), std::pair(one, one)}) {
+      ASSERT_OK(add_delta(0, 1000, all));
+      simulation.run_for(2s);
+      ASSERT_OK(execute_query(1, deletion, deletion_level));
+      ASSERT_OK(add_delta(0, 1, increment_level));
+      simulation.run_for(2s);
+      EXPECT_EQ(read_total(2), 1) << deletion << " at "
+                                  << get_consistency_level_name(deletion_level);
+    }
+  }
 }
 
 TEST_F(CounterTest, IncrementFollowsADeletionFromAFastClock) {
@@ -167,10 +206,37 @@ TEST_F(CounterTest, IncrementFollowsADeletionFromAFastClock) {
   EXPECT_EQ(read_total(2), std::nullopt);
   ASSERT_OK(add_delta(0, 10, quorum, -1h));
   EXPECT_EQ(read_total(2), 10);
-  // The timestamp of the first deletion was limited to about the server's time.
-  simulation.run_for(2s);
-  ASSERT_OK(execute_query(1, "DELETE total FROM ks.t WHERE k = 'k'"));
+  ASSERT_OK(execute_query(1, "DELETE total FROM ks.t WHERE k = 'k'", quorum, 1h));
   EXPECT_EQ(read_total(2), std::nullopt);
+  // Reads must not omit the tombstone once the horizon has passed its arrival.
+  for (const size_t node : {0, 1, 2}) {
+    ASSERT_OK(cluster.run_on_stores(node, &storage::Store::flush_memtables));
+  }
+  wait_for_purge_horizon();
+  ASSERT_OK(add_delta(1, 100));
+  EXPECT_EQ(read_total(2), 100);
+}
+
+TEST_F(CounterTest, RepeatedDeletionRemovesNoLaterIncrement) {
+  for (const Duration offset : std::initializer_list<Duration>{-4min, 0s, 5s, 1h}) {
+    ASSERT_OK(execute_query(0, "DELETE FROM ks.t WHERE k = 'k'", quorum, offset));
+    ASSERT_OK(add_delta(0, 10));
+    simulation.run_for(3s);
+    // A copy that is delayed by 3 s, with a slightly lower timestamp.
+    ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, offset - 3100ms));
+    EXPECT_EQ(read_total(2), 10) << to_seconds(offset);
+  }
+}
+
+TEST_F(CounterTest, DeletionThroughASlowNodeKeepsItsTimestamp) {
+  cluster.get_machine(1).set_clock_skew(-3s);
+  simulation.run_for(1s);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(execute_query(0, "DELETE FROM ks.t WHERE k = 'k'", quorum, 0s));
+    ASSERT_OK(add_delta(0, 1, quorum, 0s));
+    ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, 0s));
+    EXPECT_EQ(read_total(2), std::nullopt);
+  }
 }
 
 TEST_F(CounterTest, RestartedNodeKeepsATotalThatOnlyAStoppedPeerHas) {
@@ -194,8 +260,14 @@ TEST_F(CounterTest, RestartedNodeKeepsATotalThatOnlyAStoppedPeerHas) {
 
 TEST_F(CounterTest, RoundWaitsForTheSyncOfOneThatTimedOut) {
   ASSERT_OK(add_delta(0, 1));
+  // The next round cannot read the total from another replica either.
+  for (const size_t node : {1, 2}) {
+    DiskOptions& disk = cluster.get_machine(node).get_disk().get_options();
+    disk.min_latency = disk.max_latency = 200ms;
+  }
   add_delta_beside_slow_disk(100);
   ASSERT_OK(add_delta(0, 10, one));
+  simulation.run_for(1s);
   EXPECT_EQ(read_total(2), 111);
 }
 
@@ -203,7 +275,6 @@ TEST_F(CounterTest, NodeThatHasDiscardedItsShardStartsAnother) {
   ASSERT_OK(add_delta(0, 100, all));
   ASSERT_OK(simulation.run_task(cluster.get_machine(0),
                                 [&] { return cluster.get_first_core(0).store->discard_span(); }));
-  // This gives node 0 the counter's timestamp, and so its former group.
   ASSERT_OK(add_delta(1, 1, one));
   simulation.run_for(10ms);
   ASSERT_OK(add_delta(0, 10, one));
@@ -226,6 +297,8 @@ TEST_F(CounterTest, NodeWithAFullDiskLetsAnotherReplicaLead) {
 class CounterBatchTest : public CounterTest {
  protected:
   static constexpr std::nullopt_t kNull = std::nullopt;
+
+  using CounterTest::CounterTest;
 
   void SetUp() override {
     CounterTest::SetUp();
@@ -254,6 +327,35 @@ class CounterBatchTest : public CounterTest {
     }
     return totals;
   }
+  // Isolates `leader_node` after it has synced `statements`, which are still on their way to the
+  // other nodes.
+  void store_only_on_leader(std::initializer_list<std::string> statements) {
+    SimulatedMachine& leader = cluster.get_machine(leader_node);
+    const storage::Store& store = *cluster.get_first_core(leader_node).store;
+    std::vector<size_t> peers = cluster.list_active_nodes();
+    std::erase(peers, leader_node);
+    // This renews the schema lease, for which a deletion would otherwise wait.
+    ASSERT_OK(execute_query(leader_node, "DELETE FROM ks.r WHERE k = 0 AND c = -1", one));
+    for (const size_t node : peers)
+      simulation.set_link_delay(leader, cluster.get_machine(node), 4ms);
+    for (const std::string& statement : statements) {
+      ByteBuffer frame;
+      protocol::append_request_frame(frame, 0,
+                                     protocol::QueryRequest{statement, {.consistency = one}});
+      const storage::LogSequence sequence = store.get_durable_sequence();
+      cluster.get_client_machine().spawn_task(
+          [address = leader.get_address(), bytes = std::string(frame.view())]() -> Task<> {
+            co_await send_direct_request(address, ByteBuffer(bytes), 1s);
+          });
+      ASSERT_TRUE(
+          simulation.run_until([&] { return store.get_durable_sequence() > sequence; }, 1s));
+      cluster.isolate_node(leader_node);
+    }
+    for (const size_t node : peers) {
+      simulation.reset_connections(leader, cluster.get_machine(node));
+      simulation.set_link_delay(leader, cluster.get_machine(node), {});
+    }
+  }
   size_t count_static_cells(size_t node) {
     return simulation.run_task(cluster.get_machine(node), [&]() -> Task<size_t> {
       const server::CoreServices& services = cluster.get_first_core(node);
@@ -265,6 +367,8 @@ class CounterBatchTest : public CounterTest {
       co_return count_cells(CellCursor(parse_partition(result.partition).header.static_cells));
     });
   }
+
+  size_t leader_node = 0;
 };
 
 TEST_F(CounterBatchTest, StaticCounterStaysSmallThroughAnOutage) {
@@ -275,7 +379,6 @@ TEST_F(CounterBatchTest, StaticCounterStaysSmallThroughAnOutage) {
     }
     simulation.run_for(1s);
   };
-  wait_for_purge_horizon();
   add_rows(200);
   EXPECT_LE(count_static_cells(1), 10);
   cluster.get_machine(2).kill_process();
@@ -289,7 +392,7 @@ TEST_F(CounterBatchTest, StaticCounterStaysSmallThroughAnOutage) {
   EXPECT_THAT(read_columns(2, "max(s), sum(a)", one), ElementsAre(row_count, row_count));
 }
 
-// The only copy of a statement is in a stalled log while its leader restarts and folds one row.
+// The only copy of a statement is in a stalled log while its leader restarts and changes one row.
 TEST_F(CounterBatchTest, FoldDoesNotSplitAStatementThatSyncsLate) {
   const auto make_statement = [](std::string_view timeout, int delta) {
     return fmt::format("UPDATE ks.r USING TIMEOUT {} SET a += {} WHERE k = 0 AND c IN (0, 1)",
@@ -320,16 +423,85 @@ TEST_F(CounterBatchTest, FoldDoesNotSplitAStatementThatSyncsLate) {
   wait_for_purge_horizon();
   ASSERT_OK(execute_query(0, make_update("a += 10", 0)));
   simulation.run_for(1s);
-  EXPECT_EQ(cluster.read_metric(0, "widecore_counter_folds_total"), 1);
   EXPECT_THAT(read_columns(1, "a", all), ElementsAre(121, 101));
 }
 
-// Each counter has the timestamp of its first increment.
-TEST_F(CounterBatchTest, DelayedDeletionRemovesOnlyTheOlderCountersOfABatch) {
-  ASSERT_OK(execute_query(0, make_update("a += 1", 0)));
-  simulation.run_for(2s);
-  ASSERT_OK(execute_query(0, make_batch({make_update("a += 10", 0), make_update("a += 10", 1)})));
-  ASSERT_OK(execute_query(1, "DELETE FROM ks.r WHERE k = 0", quorum, -1s));
+// The deletion is from a client whose clock is slow by each offset in turn.
+TEST_F(CounterBatchTest, DelayedDeletionRemovesABatchWholeOrNotAtAll) {
+  const auto add_batch = [&] {
+    return execute_query(0, make_batch({make_update("a += 10", 0), make_update("a += 10", 1)}));
+  };
+  for (const Duration offset : std::initializer_list<Duration>{1s, 3s, 4min, 14min, 24h}) {
+    for (const bool resets_second_row : {false, true}) {
+      ASSERT_OK(execute_query(0, "DELETE FROM ks.r WHERE k = 0"));
+      wait_for_purge_horizon();
+      ASSERT_OK(execute_query(0, make_update("a += 1", 0)));
+      simulation.run_for(5min);
+      if (resets_second_row) ASSERT_OK(execute_query(2, "DELETE FROM ks.r WHERE k = 0 AND c = 1"));
+      simulation.run_for(2s);
+      ASSERT_OK(add_batch());
+      const Result<ByteBuffer> reply =
+          execute_query(1, "DELETE FROM ks.r WHERE k = 0", quorum, -offset);
+      EXPECT_EQ(reply.has_value(), offset < 5min) << to_seconds(offset);
+      // The batch follows the deletion of its row, and so every deletion with a lower timestamp.
+      std::vector<std::optional<int64_t>> expected;
+      if (resets_second_row && offset > 2s) expected = {10, 10};
+      if (!reply) expected = {11, 10};
+      EXPECT_EQ(read_columns(2, "a"), expected) << to_seconds(offset);
+    }
+  }
+}
+
+TEST_F(CounterBatchTest, StaticCounterStaysSmallWhileItsRowsAreDeleted) {
+  for (int row = 0; row < 200; ++row) {
+    ASSERT_OK(execute_query(0, make_update("s += 1, a += 1", row)));
+    ASSERT_OK(execute_query(0, fmt::format("DELETE FROM ks.r WHERE k = 0 AND c = {}", row)));
+  }
+  simulation.run_for(1s);
+  EXPECT_LE(count_static_cells(1), 10);
+  EXPECT_THAT(read_columns(2, "s"), ElementsAre(200));
+}
+
+TEST_F(CounterBatchTest, StaticCounterBecomesSmallAgainAfterResetsOfARow) {
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_OK(execute_query(0, make_update("s += 1, a += 1", 0)));
+    ASSERT_OK(execute_query(1, "DELETE FROM ks.r WHERE k = 0 AND c = 0"));
+  }
+  wait_for_purge_horizon();
+  ASSERT_OK(execute_query(0, make_update("s += 1, a += 1", 0)));
+  simulation.run_for(1s);
+  EXPECT_LE(count_static_cells(1), 3);
+  EXPECT_THAT(read_columns(2, "s, a"), ElementsAre(31, 1));
+}
+
+// The only copy of a timed-out deletion is in a snapshot, which is restored after the horizon has
+// passed the deletion. The result should be both rows or neither.
+TEST_F(CounterBatchTest, KnownIssueRestoredDeletionThatNoReplicaHadSplitsALaterBatch) {
+  SimulatedMachine& machine = cluster.get_machine(0);
+  const auto run_command = [&](std::string name, server::AdminArguments arguments) {
+    return simulation.run_task(cluster.get_client_machine(), [&] {
+      return server::call_admin_command({machine.get_address(), server::Configuration().http_port},
+                                        name, arguments);
+    });
+  };
+  ASSERT_OK(execute_query(1, make_update("a += 1", 0), all));
+  wait_for_purge_horizon();
+  store_only_on_leader({"DELETE FROM ks.r WHERE k = 0"});
+  ASSERT_OK(run_command("snapshot", {{"name", "last"}, {"allow_stale_schema", "true"}}));
+  machine.cut_power();
+  SimulatedDisk& disk = machine.get_disk();
+  std::map<std::string, std::string> files;
+  for (const std::string& path : disk.list_files("/data/snapshots")) {
+    files[path] = disk.read_file(path).value();
+  }
+  disk.wipe_contents();
+  cluster.end_isolations();
+  cluster.start_node(0);
+  wait_for_all_nodes();
+  wait_for_purge_horizon();
+  ASSERT_OK(execute_query(1, make_batch({make_update("a += 10", 0), make_update("a += 10", 1)})));
+  for (const auto& [path, contents] : files) disk.write_file(path, contents);
+  ASSERT_OK(run_command("restore", {{"name", "last"}, {"table", "ks.r"}}));
   EXPECT_THAT(read_columns(2, "CAST(c AS bigint), a"), ElementsAre(1, 10));
 }
 
@@ -339,20 +511,19 @@ class ReturningDiskTest : public CounterBatchTest {
  protected:
   enum class OtherDisk : uint8_t { empty, earlier_image };
 
-  void return_to_image(OtherDisk other_disk, bool has_purge_round) {
+  using CounterBatchTest::CounterBatchTest;
+
+  // `increment_first_row` is called twice.
+  void return_to_image(OtherDisk other_disk, const std::function<void()>& increment_first_row) {
     const auto make_statement = [](std::string_view assignment) {
       return make_batch({make_update(assignment, 0), make_update(assignment, 1)});
     };
-    SimulatedMachine& leader = cluster.get_machine(0);
+    SimulatedMachine& leader = cluster.get_machine(leader_node);
     SimulatedDisk& disk = leader.get_disk();
-    ASSERT_OK(execute_query(0, make_statement("a += 1"), all));
+    ASSERT_OK(execute_query(leader_node, make_statement("a += 1"), all));
     simulation.run_for(5s);
-    cluster.isolate_node(0);
-    for (const size_t node : {1, 2})
-      simulation.reset_connections(leader, cluster.get_machine(node));
-    // No witness sees a later position, so the rollback to this image is not detectable.
     const SimulatedDisk::Snapshot earlier_image = disk.take_snapshot();
-    ASSERT_OK(execute_query(0, make_statement("a += 100"), one));
+    store_only_on_leader({make_statement("a += 100")});
     leader.cut_power();
     const SimulatedDisk::Snapshot image = disk.take_snapshot();
     if (other_disk == OtherDisk::empty) {
@@ -361,18 +532,23 @@ class ReturningDiskTest : public CounterBatchTest {
       disk.restore_snapshot(earlier_image);
     }
     cluster.end_isolations();
-    cluster.start_node(0);
+    cluster.start_node(leader_node);
     wait_for_all_nodes();
-    for (int count = 0; count < 2; ++count) {
-      if (has_purge_round) wait_for_purge_horizon();
-      ASSERT_OK(execute_query(0, make_update("a += 10", 0)));
-    }
+    increment_first_row();
+    increment_first_row();
     simulation.run_for(1s);
-    EXPECT_EQ(cluster.read_metric(0, "widecore_counter_folds_total"), has_purge_round ? 1 : 0);
+    EXPECT_THAT(read_columns(leader_node, "a"), ElementsAre(21, 1));
     leader.cut_power();
+    leader.set_clock_skew({});
     disk.restore_snapshot(image);
-    cluster.start_node(0);
+    cluster.start_node(leader_node);
     wait_for_all_nodes();
+  }
+  void return_to_image(OtherDisk other_disk, bool has_purge_round) {
+    return_to_image(other_disk, [&] {
+      if (has_purge_round) wait_for_purge_horizon();
+      ASSERT_OK(execute_query(leader_node, make_update("a += 10", 0)));
+    });
   }
 };
 
@@ -381,19 +557,45 @@ TEST_F(ReturningDiskTest, BatchCountsAfterAnEmptyDisk) {
   EXPECT_THAT(read_columns(1, "a", all), ElementsAre(121, 101));
 }
 
-TEST_F(ReturningDiskTest, BatchCountsAfterAnUndetectedRollback) {
+TEST_F(ReturningDiskTest, BatchCountsAfterAnEarlierImage) {
   return_to_image(OtherDisk::earlier_image, /*has_purge_round=*/false);
   EXPECT_THAT(read_columns(1, "a", all), ElementsAre(121, 101));
 }
 
-TEST_F(ReturningDiskTest, BatchIsLostWholeAfterAFoldOnAnEmptyDisk) {
+TEST_F(ReturningDiskTest, BatchIsLostWholeAfterAPurgeRoundOnAnEmptyDisk) {
   return_to_image(OtherDisk::empty, /*has_purge_round=*/true);
   EXPECT_THAT(read_columns(1, "a", all), ElementsAre(21, 1));
 }
 
-TEST_F(ReturningDiskTest, BatchIsLostWholeAfterAFoldOnAnEarlierImage) {
+TEST_F(ReturningDiskTest, BatchIsLostWholeAfterAPurgeRoundOnAnEarlierImage) {
   return_to_image(OtherDisk::earlier_image, /*has_purge_round=*/true);
   EXPECT_THAT(read_columns(1, "a", all), ElementsAre(21, 1));
+}
+
+// One of four nodes is no replica, and passes its increments to a leader whose clock is slow.
+class SlowLeaderTest : public ReturningDiskTest {
+ protected:
+  SlowLeaderTest() : ReturningDiskTest(4) {}
+
+  double count_led_requests(size_t node) {
+    return cluster.read_metric(node, "widecore_counter_requests_total");
+  }
+};
+
+TEST_F(SlowLeaderTest, BatchCountsAfterIncrementsBesideASlowClock) {
+  wait_for_purge_horizon();
+  const std::vector<size_t> nodes = cluster.list_active_nodes();
+  for (const size_t node : nodes) ASSERT_OK(execute_query(node, make_update("b += 0", 0)));
+  const auto count_requests = [&](size_t node) { return count_led_requests(node); };
+  const size_t forwarder = std::ranges::min(nodes, {}, count_requests);
+  leader_node = std::ranges::max(nodes, {}, count_requests);
+  return_to_image(OtherDisk::empty, [&] {
+    cluster.get_machine(leader_node).set_clock_skew(-1h);
+    simulation.run_for(5s);
+    ASSERT_OK(execute_query(forwarder, make_update("a += 10", 0)));
+    EXPECT_GT(count_led_requests(leader_node), 0);
+  });
+  EXPECT_THAT(read_columns(1, "a", all), ElementsAre(121, 101));
 }
 
 class MissedIncrementTest : public CounterBatchTest {
@@ -402,15 +604,15 @@ class MissedIncrementTest : public CounterBatchTest {
   // `later`, and then node 0 is lost.
   void miss_statements(std::initializer_list<std::string> missed, std::string_view later) {
     SimulatedMachine& leader = cluster.get_machine(0);
-    cluster.isolate_node(0);
-    for (const size_t node : {1, 2})
-      simulation.reset_connections(leader, cluster.get_machine(node));
-    for (const std::string& statement : missed) EXPECT_OK(execute_query(0, statement, one));
+    store_only_on_leader(missed);
     leader.get_disk().get_options().read_error_probability = 1;
     simulation.run_for(20s);
     cluster.end_isolations();
     simulation.heal_network();
     simulation.run_for(3s);
+    // The round's read starts a repair, which must not complete.
+    for (const size_t node : {1, 2})
+      simulation.set_link_delay(cluster.get_machine(node), leader, 40ms);
     EXPECT_OK(execute_query(0, later, one));
     simulation.run_for(10ms);
     leader.cut_power();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/logging.h"
@@ -13,6 +14,7 @@
 #include "cluster/cluster_service.h"
 #include "protocol/request.h"
 #include "runtime/unix_time.h"
+#include "server/admin/admin_client.h"
 #include "simulation/framework/reply_checks.h"
 #include "simulation/framework/statements.h"
 
@@ -20,12 +22,14 @@ namespace widecore::simulation {
 namespace {
 
 constexpr std::string_view kCounterTable = "counters";
+constexpr std::string_view kDeletionTable = "counter_deletions";
+constexpr int kMaxSnapshotCount = 4;
+constexpr double kSnapshotProbability = 0.001;
 constexpr size_t kDigitCount = 31;
 constexpr int kActiveRowCount = 4;
 constexpr int kRequestsPerBurst = 12;
 constexpr int kRequestsPerStep = 4;
 constexpr Duration kPollInterval = 5ms;
-constexpr Duration kHorizonDelay = 4s;
 constexpr double kIdleRequestProbability = 0.01;
 
 // The deltas descend, so that of two totals with one version, the one with the earlier delta wins.
@@ -38,11 +42,14 @@ int draw_partition() { return draw_element(get_random(), {0, 0, 0, 1, 2}); }
 }  // namespace
 
 Task<bool> CounterWorkload::create_table() {
-  const std::string text = fmt::format(
-      "CREATE TABLE IF NOT EXISTS {}.{} (partition_key int, row_key int, total counter, PRIMARY "
-      "KEY (partition_key, row_key)) WITH max_write_age_seconds = 0 AND gc_grace_seconds = {}",
-      kKeyspace, kCounterTable, settings_.gc_grace_seconds);
-  co_return (co_await send_query(0, text, ConsistencyLevel::quorum)).message.has_value();
+  for (const std::string_view table : {kCounterTable, kDeletionTable}) {
+    const std::string text = fmt::format(
+        "CREATE TABLE IF NOT EXISTS {}.{} (partition_key int, row_key int, total counter, PRIMARY "
+        "KEY (partition_key, row_key)) WITH max_write_age_seconds = 0 AND gc_grace_seconds = {}",
+        kKeyspace, table, settings_.gc_grace_seconds);
+    if (!(co_await send_query(0, text, ConsistencyLevel::quorum)).message) co_return false;
+  }
+  co_return true;
 }
 
 size_t CounterWorkload::draw_node() const {
@@ -80,19 +87,55 @@ Task<> CounterWorkload::monitor_nodes() {
       }
     }
     if (get_random().draw_bool(kIdleRequestProbability)) spawn(run_request(draw_node(), {}));
-    if (settings_.has_fast_purging && get_random().draw_bool(kIdleRequestProbability)) {
+    if (get_random().draw_bool(kIdleRequestProbability)) {
       spawn(request_folds(draw_node(), draw_partition()));
+    }
+    if (snapshot_count_ < kMaxSnapshotCount && get_random().draw_bool(kSnapshotProbability)) {
+      spawn(restore_snapshot(draw_node()));
     }
     co_await sleep_for(kPollInterval);
   }
 }
 
 CounterWorkload::Request& CounterWorkload::add_request() {
-  const bool is_quorum = get_random().draw_bool(settings_.quorum_fraction);
-  return requests_.emplace_back(
-      is_quorum ? ConsistencyLevel::quorum
-                : draw_element(get_random(), {ConsistencyLevel::one, ConsistencyLevel::all}),
-      get_simulation_time());
+  using enum ConsistencyLevel;
+  Random& random = get_random();
+  Request& request = requests_.emplace_back(random.draw_bool(0.8 * settings_.quorum_fraction)
+                                                ? draw_element(random, {quorum, local_quorum})
+                                                : draw_element(random, {one, local_one, all}),
+                                            get_simulation_time());
+  if (random.draw_bool(0.2)) request.clock_lag = draw_duration(random, 1ms, 10min);
+  return request;
+}
+
+Task<> CounterWorkload::restore_snapshot(size_t node) {
+  const std::string name = fmt::format("counters{}", snapshot_count_++);
+  const auto call_command = [&](std::string command,
+                                server::AdminArguments arguments) -> Task<bool> {
+    const Result<server::Json> result = co_await server::call_admin_command(
+        {cluster_.get_machine(node).get_address(), server::Configuration().http_port}, command,
+        std::move(arguments));
+    log_debug("node{} got {} of {}: {}", node, command, name,
+              result ? "succeeded" : result.error().message);
+    co_return result.has_value();
+  };
+  const bool is_own_table = get_random().draw_bool(0.5);
+  server::AdminArguments arguments{
+      {"name", name},
+      {"table", fmt::format("{}.{}", kKeyspace, is_own_table ? kCounterTable : kDeletionTable)}};
+  if (!is_own_table) {
+    co_await send_query(node,
+                        fmt::format("DELETE FROM {}.{} WHERE partition_key IN (0, 1, 2)", kKeyspace,
+                                    kDeletionTable),
+                        ConsistencyLevel::all);
+  }
+  if (!co_await call_command("snapshot", arguments)) co_return;
+  co_await sleep_for(draw_duration(get_random(), 10ms, 20s));
+  if (!is_own_table) {
+    arguments.insert({{"into", std::string(kCounterTable)}, {"allow_purged_deletions", "true"}});
+  }
+  if (is_monitoring_) co_await call_command("restore", arguments);
+  co_await call_command("delete-snapshot", {{"name", name}});
 }
 
 std::string CounterWorkload::add_increment(Request& request, int partition) {
@@ -167,9 +210,11 @@ Task<> CounterWorkload::run_request(size_t node, Duration delay) {
 }
 
 Task<DirectReply> CounterWorkload::send_query(size_t node, std::string text,
-                                              ConsistencyLevel consistency) {
+                                              ConsistencyLevel consistency, Duration clock_lag) {
   protocol::QueryRequest query{text, {.consistency = consistency}};
-  if (get_random().draw_bool(0.5)) query.parameters.default_timestamp = get_wall_microseconds();
+  if (clock_lag != Duration() || get_random().draw_bool(0.5)) {
+    query.parameters.default_timestamp = get_wall_microseconds() - to_microseconds(clock_lag);
+  }
   ByteBuffer frame;
   protocol::append_request_frame(frame, 0, query);
   const Duration start_time = get_simulation_time();
@@ -182,7 +227,7 @@ Task<DirectReply> CounterWorkload::send_query(size_t node, std::string text,
 }
 
 Task<bool> CounterWorkload::run_write(size_t node, Request& request, std::string text) {
-  const DirectReply reply = co_await send_query(node, text, request.consistency);
+  const DirectReply reply = co_await send_query(node, text, request.consistency, request.clock_lag);
   if (reply.message) {
     request.acknowledgement_time = reply.end_time;
     co_return true;
@@ -250,36 +295,51 @@ Result<> CounterWorkload::check_counter(int partition, int row, uint64_t value,
     increment.is_visible |= count != 0;
     if (count > 1) return report_violation(digit, "counts more than once");
     if (count == 1 && increment.is_rejected) return report_violation(digit, "was rejected");
-    if (read.consistency == ConsistencyLevel::one) continue;
+    if (!read.is_at_quorum()) continue;
+    if (count == 1) increment.first_read_times.try_emplace({partition, row}, get_simulation_time());
     bool may_be_deleted = false;
     for (const Deletion& deletion : partitions_[partition].deletions) {
       if (!deletion.may_affect_row(row)) continue;
-      may_be_deleted |= !deletion.request->precedes_at_quorum(increment.start_time);
-      if (count == 1 && deletion.request->precedes_at_quorum(read.start_time) &&
+      may_be_deleted |= !deletion.request->precedes(increment.start_time);
+      if (count == 1 && deletion.request->precedes(read.start_time) &&
           is_covered_by(increment, *deletion.request)) {
         return report_violation(digit, "was deleted");
       }
     }
-    if (count == 0 && !may_be_deleted && increment.precedes_at_quorum(read.start_time)) {
+    if (count == 0 && !may_be_deleted && must_include(read, increment, partition, row)) {
       return report_violation(digit, "is lost");
     }
   }
   return {};
 }
 
+bool CounterWorkload::must_include(const Request& read, const Request& increment, int partition,
+                                   int row) const {
+  const auto first_read = increment.first_read_times.find({partition, row});
+  if (first_read != increment.first_read_times.end() && first_read->second < read.start_time) {
+    return true;
+  }
+  const bool keeps_all_disks = !settings_.has_disk_loss_faults() &&
+                               !settings_.has_topology_changes() && !settings_.has_address_faults();
+  return increment.precedes(read.start_time) &&
+         (increment.is_at_quorum() ||
+          (read.consistency == ConsistencyLevel::all && keeps_all_disks));
+}
+
 // Timestamps decide, so this holds only if the clocks cannot have reversed the order.
 bool CounterWorkload::is_covered_by(const Request& increment, const Request& deletion) const {
   return !settings_.has_fault(FaultKind::clock_step) &&
-         increment.acknowledgement_time < deletion.start_time - 2 * settings_.max_clock_skew;
+         increment.acknowledgement_time <
+             deletion.start_time - deletion.clock_lag - 2 * settings_.max_clock_skew;
 }
 
 Result<> CounterWorkload::check_atomicity(int partition, std::span<const uint64_t> values,
                                           const Request& read) const {
   const auto& [increments, deletions] = partitions_[partition];
-  std::map<const Request*, size_t> visible_rows;
+  std::map<const Request*, std::set<int>> visible_rows;
   for (size_t row = 0; row < values.size(); ++row) {
     for (size_t digit = 0; digit < increments[row].size(); ++digit) {
-      if (get_digit(values[row], digit) != 0) visible_rows[increments[row][digit]] = row;
+      if (get_digit(values[row], digit) != 0) visible_rows[increments[row][digit]].insert(row);
     }
   }
   for (int row = 0; std::cmp_less(row, values.size()); ++row) {
@@ -291,15 +351,18 @@ Result<> CounterWorkload::check_atomicity(int partition, std::span<const uint64_
                           "a read at {} at {:.6f} shows the batch of {:.6f} in counter {} of "
                           "partition {}, but not {} by {} of counter {}",
                           get_consistency_level_name(read.consistency), to_seconds(read.start_time),
-                          to_seconds(batch.start_time), visible_rows.at(&batch), partition,
+                          to_seconds(batch.start_time), *visible_rows.at(&batch).begin(), partition,
                           missing_change, get_delta(digit), row);
       };
       bool may_be_deleted = false;
       for (const Deletion& deletion : deletions) {
         if (!deletion.may_affect_row(row)) continue;
         const Request& request = *deletion.request;
-        may_be_deleted |= increment.consistency == ConsistencyLevel::one ||
-                          !request.precedes_at_quorum(increment.start_time);
+        // A deletion that removes this part removes all others in its rows.
+        may_be_deleted |=
+            !request.precedes(increment.start_time) && visible_rows.contains(&increment) &&
+            std::ranges::none_of(visible_rows.at(&increment),
+                                 [&](int other_row) { return deletion.may_affect_row(other_row); });
         if (is_visible && visible_rows.contains(&request) && is_covered_by(increment, request)) {
           return report_violation(request, "its deletion of the increment");
         }
@@ -313,12 +376,9 @@ Result<> CounterWorkload::check_atomicity(int partition, std::span<const uint64_
 }
 
 Task<bool> CounterWorkload::access_all_counters() {
-  if (settings_.has_fast_purging) {
-    // A leader folds only once the purge horizon has passed its start.
-    co_await sleep_for(kHorizonDelay + 6 * settings_.max_clock_skew);
-    for (const size_t node : cluster_.list_active_nodes()) {
-      for (int partition = 0; partition < kPartitionCount; ++partition)
-        co_await request_folds(node, partition);
+  for (const size_t node : cluster_.list_active_nodes()) {
+    for (int partition = 0; partition < kPartitionCount; ++partition) {
+      co_await request_folds(node, partition);
     }
   }
   bool has_succeeded = true;

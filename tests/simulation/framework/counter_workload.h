@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace widecore::simulation {
 // Increments, deletes and reads counters through single nodes. Each increment of a counter adds
 // another power of 4, so each digit of its value in base 4 tells how often one increment has
 // counted. A read at any level must show a batch on one partition as a whole or not at all.
+// Snapshots of the table, and of another that has only deletions, are restored into it meanwhile.
 // Ownership: core 0 of the client machine, except for the start_ and get_ functions.
 class CounterWorkload {
  public:
@@ -42,10 +44,15 @@ class CounterWorkload {
     Duration acknowledgement_time = Duration::max();
     bool is_rejected = false;
     bool is_visible = false;  // A read has returned one of its increments.
+    Duration clock_lag{};     // Of its client.
+    // By partition and row: the end of the first quorum read that has returned its increment.
+    std::map<std::pair<int, int>, Duration> first_read_times;
 
-    bool precedes_at_quorum(Duration time) const {
-      return consistency != ConsistencyLevel::one && acknowledgement_time < time;
+    bool is_at_quorum() const {
+      return consistency != ConsistencyLevel::one && consistency != ConsistencyLevel::local_one;
     }
+    // A deletion reaches a quorum at every level.
+    bool precedes(Duration time) const { return acknowledgement_time < time; }
   };
   struct Deletion {
     int first_row = 0;
@@ -70,14 +77,19 @@ class CounterWorkload {
   // Adds 0 to all counters of `partition`, which lets `node` fold also those that have no digit
   // left.
   Task<> request_folds(size_t node, int partition);
+  // Takes a snapshot on `node`, and restores it while other requests run. Each step may fail.
+  Task<> restore_snapshot(size_t node);
   Task<> run_request(size_t node, Duration delay);
-  Task<DirectReply> send_query(size_t node, std::string text, ConsistencyLevel consistency);
+  Task<DirectReply> send_query(size_t node, std::string text, ConsistencyLevel consistency,
+                               Duration clock_lag = {});
   Task<bool> run_write(size_t node, Request& request, std::string text);
   Task<bool> run_read(size_t node, int partition, ConsistencyLevel consistency);
   Result<> check_counter(int partition, int row, uint64_t value, const Request& read);
   // `values` are those of all rows of `partition`, from one read.
   Result<> check_atomicity(int partition, std::span<const uint64_t> values,
                            const Request& read) const;
+  // Whether `read` must include `increment` unless it was deleted.
+  bool must_include(const Request& read, const Request& increment, int partition, int row) const;
   // Whether the timestamps of the two are known to be in this order.
   bool is_covered_by(const Request& increment, const Request& deletion) const;
   void record_verdict(const Result<>& verdict);
@@ -87,6 +99,7 @@ class CounterWorkload {
   std::deque<Request> requests_;
   std::array<Partition, kPartitionCount> partitions_;
   bool is_monitoring_ = true;
+  int snapshot_count_ = 0;
   Result<> verdict_;
 };
 

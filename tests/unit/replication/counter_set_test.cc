@@ -98,7 +98,7 @@ struct Leader {
 
   std::string store;
   CounterWriter writer{1, 1};
-  CounterSet::TimestampBounds bounds;
+  CounterSet::TimestampBounds bounds{.max_settled = 0, .min_new_group = 0};
   std::optional<SharedRowSet> shared_row_set;
   std::optional<CounterSet> pending_fold;
 };
@@ -118,6 +118,7 @@ class RandomHistory {
       check_timestamps(write);
       check_atomicity(merge_changes({lagging_replica_, write}));
       check_totals();
+      check_delayed_deletion();
       if (random_.draw_bool(0.3)) leader_.store = merge_changes({leader_.store, delayed_fold_});
       if (leader_.pending_fold && random_.draw_bool(fold_probability_)) {
         lagging_replica_ = leader_.store;
@@ -129,6 +130,14 @@ class RandomHistory {
         Timestamp& floor = leader_.bounds.min_new_group;
         floor = std::max<Timestamp>(floor, random_.draw_below(now_));
         leader_.bounds.min_continued_group = random_.draw_bool(0.7) ? floor : kMissingTimestamp;
+      }
+      if (random_.draw_bool(0.1)) {
+        CounterSet::TimestampBounds& bounds = leader_.bounds;
+        bounds.max_settled = std::max<Timestamp>(bounds.max_settled, random_.draw_below(now_));
+        bounds.min_new_group = std::max(bounds.min_new_group, bounds.max_settled);
+      }
+      if (random_.draw_bool(event_probability_ / 4)) {
+        leader_.writer = {leader_.writer.owner_id + 1, leader_.writer.incarnation + 1, now_};
       }
     }
     co_return shared_round_count;
@@ -222,6 +231,21 @@ class RandomHistory {
       }
     }
   }
+  // Any deletion that is not settled may still arrive.
+  void check_delayed_deletion() {
+    const Timestamp min_timestamp = leader_.bounds.max_settled;
+    const Timestamp timestamp = min_timestamp + random_.draw_below(now_ + 2 - min_timestamp);
+    const std::string result =
+        merge_changes({leader_.store, build_partition([](EntryWriter&) {}, {timestamp, kNow})});
+    uint64_t removed_bits = 0;
+    uint64_t remaining_bits = 0;
+    for (const CounterId counter : list_counters()) {
+      const uint64_t total = read_total(result, counter);
+      removed_bits |= read_total(leader_.store, counter) & ~total;
+      remaining_bits |= total;
+    }
+    EXPECT_EQ(removed_bits & remaining_bits, 0) << "deletion at " << timestamp;
+  }
   void check_totals() const {
     std::map<CounterId, uint64_t> expected;
     for (size_t index = 0; index < statements_.size(); ++index) {
@@ -270,6 +294,48 @@ TEST(CounterSetTest, FoldsBoundTheShardsOfManyRowSets) {
     }
     EXPECT_EQ(max_cell_count, 10);
     EXPECT_EQ(read_total(leader.store, {kStaticRow}), 500);
+  });
+}
+
+// One of 20 rows is deleted in each step, and the horizon follows 10 steps behind.
+TEST(CounterSetTest, FoldsBoundAStaticCounterWhoseRowsAreReset) {
+  run_in_simulation([]() -> Task<> {
+    constexpr Timestamp kStepCount = 300;
+    constexpr uint32_t kRowCount = 20;
+    Leader leader;
+    size_t max_cell_count = 0;
+    for (Timestamp step = 0; step < kStepCount; ++step) {
+      leader.bounds.max_settled = leader.bounds.min_new_group = 10 * step;
+      for (uint32_t row = 1; row <= kRowCount; ++row) {
+        co_await leader.increment_with_static_row(row);
+        if (!leader.pending_fold) continue;
+        const std::string fold = co_await leader.encode_fold();
+        leader.store = merge_changes({leader.store, fold});
+      }
+      leader.store = merge_changes({leader.store, make_row_deletion(0, 1, 10 * (step + 10))});
+      max_cell_count = std::max(max_cell_count, leader.count_static_cells());
+    }
+    EXPECT_LE(max_cell_count, 24);
+    EXPECT_LE(list_live_cells(leader.store, {2}).size(), 10);
+    EXPECT_EQ(read_total(leader.store, {kStaticRow}), kStepCount * kRowCount);
+    EXPECT_EQ(read_total(leader.store, {2}), kStepCount);
+  });
+}
+
+// After reset-purge-fence, the base of the raised shards is above the timestamps of new ones.
+TEST(CounterSetTest, RaisedShardCountsAfterTheHorizonWasLowered) {
+  run_in_simulation([]() -> Task<> {
+    Leader leader;
+    co_await leader.increment_with_static_row(1);
+    leader.store = merge_changes({leader.store, make_row_deletion(0, 1, 900)});
+    co_await leader.increment_with_static_row(1);
+    leader.bounds = {.max_settled = 1000, .min_new_group = 1000};
+    co_await leader.increment_with_static_row(2);
+    const std::string fold = co_await leader.encode_fold();
+    leader.bounds = {.max_settled = 0, .min_new_group = 0};
+    leader.store = merge_changes({leader.store, fold, make_row_deletion(0, 3, 50)});
+    co_await leader.increment_with_static_row(3);
+    EXPECT_EQ(read_total(leader.store, {kStaticRow}), 4);
   });
 }
 
