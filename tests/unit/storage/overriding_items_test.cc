@@ -89,8 +89,8 @@ TEST(OverridingItemsTest, LateWritesHaveTheSameEffectOnABackdatedCopy) {
 TEST(OverridingItemsTest, RefusesARowWhoseColumnsTheReadHasOmitted) {
   const auto encode_cell = [](Timestamp timestamp, ColumnId column_id = 0) {
     return encode_changes({{.position = make_row_position(0, 0),
-                            .column_id = column_id,
                             .liveness = {timestamp},
+                            .column_id = column_id,
                             .value = std::string(1000, 'v')}});
   };
   const ByteBuffer stored = omit_largest_columns(encode_cell(20), 100, kNow);
