@@ -6,6 +6,7 @@
 #include "cluster/cluster_service.h"
 #include "model/legacy_keys.h"
 #include "model/merge.h"
+#include "model/omitted_cells.h"
 #include "replication/coordinator.h"
 #include "runtime/unix_time.h"
 #include "storage/staged_partition.h"
@@ -56,6 +57,10 @@ void PartitionRestorer::begin_partition(const TableSchema& table,
 
 Task<Result<>> PartitionRestorer::add_part(ByteBuffer part) {
   if (!partition_) co_return Result<>();
+  if (has_placeholders(part)) {
+    omit_partition(kPlaceholderDescription);
+    co_return Result<>();
+  }
   partition_->byte_count += part.size();
   partition_->buffered_parts.push_back(std::move(part));
   if (partition_->byte_count <= kMaxMutationBytes) co_return Result<>();
@@ -103,6 +108,13 @@ Task<Result<>> PartitionRestorer::wait_for_writes() {
   co_return write_status_;
 }
 
+void PartitionRestorer::omit_partition(std::string_view reason) {
+  oversized_partition_ =
+      fmt::format("table {} at token {}: {}", format_table_name(partition_->table),
+                  compute_token(partition_->key), reason);
+  partition_.reset();
+}
+
 Task<Result<>> PartitionRestorer::upload_buffered_parts() {
   Partition& partition = *partition_;
   if (partition.uploads.empty()) {
@@ -112,10 +124,7 @@ Task<Result<>> PartitionRestorer::upload_buffered_parts() {
   }
   for (ByteBuffer& part : std::exchange(partition.buffered_parts, {})) {
     if (const Result<> valid = co_await validate_mutation_size(find_largest_value(part)); !valid) {
-      oversized_partition_ =
-          fmt::format("table {} at token {}: {}", format_table_name(partition.table),
-                      compute_token(partition.key), valid.error().message);
-      partition_.reset();
+      omit_partition(valid.error().message);
       co_return Result<>();
     }
     if (partition.is_header_complete) {

@@ -13,6 +13,10 @@ namespace widecore::backup {
 
 struct BackupContext;
 
+// Why a cluster backup has placeholders. See model/omitted_cells.h.
+inline constexpr std::string_view kPlaceholderDescription =
+    "release 0.4.0 has saved a row above 127 MiB without its largest columns";
+
 // Writes partitions to all of their replicas, so that no read sees a part of one: a small partition
 // as one mutation, in the background, and a large one as a PartitionUpload. Await wait_for_writes()
 // before destruction. Ownership: the constructing core.
@@ -35,7 +39,7 @@ class PartitionRestorer {
   // Errors: those of a mutation.
   Task<Result<>> wait_for_writes();
   // Describes a partition that was omitted, because one of its values exceeds the size of a
-  // mutation. It is empty if there is none.
+  // mutation, or was not saved. It is empty if there is none.
   const std::string& get_oversized_partition() const { return oversized_partition_; }
 
  private:
@@ -54,6 +58,7 @@ class PartitionRestorer {
     ByteBuffer late_header;
   };
 
+  void omit_partition(std::string_view reason);
   Task<Result<>> upload_buffered_parts();
   // Returns `part` without its header, which it merges into Partition::late_header.
   ByteBuffer detach_late_header(Bytes part);

@@ -148,6 +148,10 @@ Result<std::string> format_schema_script(Schema schema) {
     }
     keyspace = std::make_shared<KeyspaceSchema>(std::move(copy));
   }
+  return describe_schema(schema);
+}
+
+Result<std::string> describe_schema(const Schema& schema) {
   ASSIGN_OR_RETURN(const cql::DescribeResult description,
                    cql::execute_describe({cql::DescribeStatement::Subject::schema}, {schema, {}}));
   std::string script;

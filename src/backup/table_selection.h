@@ -48,5 +48,7 @@ Result<> update_saved_columns(const Schema& current_schema, Schema& selected_sch
 // Returns the statements that create the objects of `schema`. An alias gets only its read table:
 // its tables are saved at different moments, so a switch between them would lose writes.
 Result<std::string> format_schema_script(Schema schema);
+// The same with whole aliases, which is the script of release 0.4.0.
+Result<std::string> describe_schema(const Schema& schema);
 
 }  // namespace widecore::backup

@@ -6,7 +6,7 @@
 
 **Cause.** The listing had no bound, and ignored the parser's result and `IsTruncated` without a token.
 
-**Fix.** All three are errors. A listing has at most 1,000 pages and 16 MiB of names.
+**Fix.** All three are errors. A listing has at most 1,000 pages and 16 MiB.
 
 **Cost.** None.
 

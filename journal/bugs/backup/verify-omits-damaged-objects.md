@@ -6,7 +6,7 @@
 
 **Cause.** The reader of a segment stops at its first error, and nothing read the other two objects.
 
-**Fix.** After an error, each remaining object of the segment is compared with its checksum. The plan is decoded, and `schema.cql` is compared with the manifest.
+**Fix.** After an error, each remaining object of the segment is compared with its checksum. The plan is decoded, and `schema.cql` is compared with a checksum in the manifest, or for 0.4.0 with its schema.
 
 **Cost.** Two more reads.
 

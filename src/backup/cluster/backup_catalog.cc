@@ -2,13 +2,16 @@
 
 #include <fmt/ranges.h>
 
+#include "backup/cluster/backup_choice.h"
+#include "cluster/clock/clock_service.h"
 #include "cluster/cluster_service.h"
 #include "model/features.h"
 
 namespace widecore::backup {
 namespace {
 
-constexpr size_t kMaxReportedDamageCount = 20;
+constexpr size_t kMaxDamageReportBytes = 1_MiB;
+constexpr size_t kMaxScriptBytes = 256_MiB;
 
 // Errors: not_found: the directory has no plan.
 Task<Result<BackupDescription>> describe_directory(BackupLocation& location, std::string name,
@@ -32,6 +35,60 @@ Task<Result<BackupDescription>> describe_backup(BackupLocation& location, std::s
   co_return std::move(*std::ranges::max_element(backups, {}, [](const BackupDescription& backup) {
     return std::tie(backup.is_complete, backup.manifest.plan.start_microseconds, backup.directory);
   }));
+}
+
+void summarize_schema(BackupDescription& backup) {
+  Schema& schema = backup.manifest.plan.schema;
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (name == kBatchLogTableName) {
+        backup.has_batch_log = true;
+      } else {
+        backup.table_names.emplace(keyspace_name, name);
+      }
+    }
+  }
+  schema = {.change_count = schema.change_count};
+}
+
+Task<Result<>> verify_plan(BackupLocation& location, const BackupDescription& backup) {
+  const std::string name = get_plan_name(backup.directory);
+  CO_ASSIGN_OR_RETURN(const BackupPlan plan, co_await location.get_record<BackupPlan>(name));
+  if (plan.backup_id == backup.manifest.plan.backup_id) co_return Result<>();
+  co_return make_error(ErrorCode::corruption, "it belongs to another backup");
+}
+
+Task<Result<>> verify_script(BackupLocation& location, const BackupDescription& backup) {
+  CO_ASSIGN_OR_RETURN(
+      const ByteBuffer script,
+      co_await location.get_object(get_schema_script_name(backup.directory), kMaxScriptBytes));
+  co_return co_await run_on_auxiliary_thread([&]() -> Result<> {
+    const BackupManifest& manifest = backup.manifest;
+    if (manifest.script_checksum ? manifest.script_checksum == compute_crc32c(script)
+                                 : describe_schema(manifest.plan.schema) == script.view()) {
+      return {};
+    }
+    return make_error(ErrorCode::corruption, "it differs from the manifest");
+  });
+}
+
+// Describes the damage of the objects that no segment job reads.
+Task<Result<std::vector<std::string>>> verify_metadata_objects(BackupContext& context,
+                                                               const std::string& location_url,
+                                                               const BackupDescription& backup) {
+  CO_ASSIGN_OR_RETURN(BackupLocation location,
+                      co_await BackupLocation::open(location_url, context.s3_config_file));
+  std::map<std::string, Result<>> outcomes;
+  outcomes[get_plan_name(backup.directory)] = co_await verify_plan(location, backup);
+  outcomes[get_schema_script_name(backup.directory)] = co_await verify_script(location, backup);
+  std::vector<std::string> damage;
+  for (const auto& [name, status] : outcomes) {
+    if (status) continue;
+    if (status.error().code == ErrorCode::io_error) co_return std::unexpected(status.error());
+    damage.push_back(fmt::format("{} is missing or damaged, but a restore does not need it: {}",
+                                 location.format_url(name), status.error().message));
+  }
+  co_return damage;
 }
 
 }  // namespace
@@ -100,12 +157,10 @@ Task<Result<std::vector<BackupDescription>>> list_backups(BackupContext& context
     if (!validate_backup_name(name)) continue;
     Result<BackupDescription> backup = co_await describe_backup(location, name);
     if (backup) {
-      backup->manifest.plan.schema = {};
+      summarize_schema(*backup);
       backups.push_back(std::move(*backup));
-    } else if (backup.error().code == ErrorCode::io_error) {
-      co_return std::unexpected(backup.error());
     } else if (backup.error().code != ErrorCode::not_found) {
-      backups.push_back({.name = name, .damage = backup.error().message});
+      backups.push_back({.name = name, .read_error = backup.error()});
     }
   }
   std::ranges::sort(backups, {}, [](const BackupDescription& backup) {
@@ -115,17 +170,12 @@ Task<Result<std::vector<BackupDescription>>> list_backups(BackupContext& context
 }
 
 Task<Result<BackupDescription>> load_backup(BackupContext& context, std::string location_url,
-                                            std::optional<std::string> name) {
+                                            std::optional<std::string> name,
+                                            std::optional<TableSelection> restored_tables) {
   if (!name) {
     CO_ASSIGN_OR_RETURN(const auto backups, co_await list_backups(context, location_url));
-    for (const BackupDescription& backup : backups) {
-      if (backup.is_complete) name = backup.name;
-      if (backup.damage.empty()) continue;
-      co_return make_error(
-          ErrorCode::corruption,
-          "backup {} may be the latest, but is damaged: {}; choose one with --name", backup.name,
-          backup.damage);
-    }
+    const WallSeconds max_time = context.clock.get_median_seconds() + context.purge_margin.count();
+    CO_ASSIGN_OR_RETURN(name, choose_latest_backup(backups, restored_tables, max_time));
     if (!name)
       co_return make_error(ErrorCode::not_found, "{} has no complete backup", location_url);
   }
@@ -141,7 +191,9 @@ Task<Result<BackupDescription>> load_backup(BackupContext& context, std::string 
 Task<Result<BackupDescription>> verify_backup(BackupContext& context, std::string location,
                                               std::optional<std::string> name,
                                               BackupProgressListener report_progress) {
-  CO_ASSIGN_OR_RETURN(BackupDescription backup, co_await load_backup(context, location, name));
+  CO_ASSIGN_OR_RETURN(
+      BackupDescription backup,
+      co_await load_backup(context, location, name, /*restored_tables=*/std::nullopt));
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await begin_backup_command(context));
   const BackupPlan& plan = backup.manifest.plan;
   SegmentScheduler scheduler(context, std::move(report_progress));
@@ -152,21 +204,26 @@ Task<Result<BackupDescription>> verify_backup(BackupContext& context, std::strin
         make_segment_job(SegmentJob::Kind::verify, location, backup, table),
         backup.manifest.list_segments(table->table_id));
   }
-  size_t damaged_count = 0;
-  std::vector<std::string> damage;
+  CO_ASSIGN_OR_RETURN(std::vector<std::string> damage,
+                      co_await verify_metadata_objects(context, location, backup));
+  size_t damaged_segment_count = 0;
+  size_t report_bytes = 0;
   CO_RETURN_IF_ERROR(co_await scheduler.run_jobs(
       [&](const SegmentId& segment, const Result<SegmentResult>& result) -> Task<Result<>> {
         if (result) co_return Result<>();
         if (result.error().code != ErrorCode::corruption) co_return std::unexpected(result.error());
-        if (damaged_count++ < kMaxReportedDamageCount) {
-          damage.push_back(
-              fmt::format("  table {}: {}", table_names[segment.table_id], result.error().message));
-        }
+        ++damaged_segment_count;
+        if (report_bytes >= kMaxDamageReportBytes) co_return Result<>();
+        damage.push_back(
+            fmt::format("table {}: {}", table_names[segment.table_id], result.error().message));
+        report_bytes += damage.back().size();
+        if (report_bytes >= kMaxDamageReportBytes) damage.emplace_back("(the report ends here)");
         co_return Result<>();
       }));
-  if (damaged_count == 0) co_return backup;
-  co_return make_error(ErrorCode::corruption, "backup {} has {} damaged segments:\n{}", backup.name,
-                       damaged_count, fmt::join(damage, "\n"));
+  if (damage.empty()) co_return backup;
+  co_return make_error(ErrorCode::corruption,
+                       "backup {} has damaged objects, in {} segments:\n  {}", backup.name,
+                       damaged_segment_count, fmt::join(damage, "\n  "));
 }
 
 }  // namespace widecore::backup

@@ -69,7 +69,8 @@ struct BackupManifest {
   BackupTotals totals;
   // From version 2 on: the attempts of which the backup consists.
   std::map<TableId, std::vector<SegmentAttempt>> segments{};
-  WIDECORE_FIELDS(plan, end_microseconds, totals, segments)
+  std::optional<uint32_t> script_checksum{};  // The CRC32C of schema.cql.
+  WIDECORE_FIELDS(plan, end_microseconds, totals, segments, script_checksum)
 
   std::vector<SegmentAttempt> list_segments(TableId table_id) const;
 };

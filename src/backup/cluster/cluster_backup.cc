@@ -307,6 +307,7 @@ class BackupCreation {
                         }));
     CO_RETURN_IF_ERROR(
         co_await location_.put_object(get_schema_script_name(backup_.directory), script));
+    manifest.script_checksum = compute_crc32c(script);
     manifest.end_microseconds = get_wall_microseconds();
     CO_RETURN_IF_ERROR(
         co_await location_.put_record(get_manifest_name(backup_.directory), manifest));

@@ -117,7 +117,7 @@ class ClusterRestore {
 
  private:
   RestoreClaim make_claim(const RestoreTarget& target) const {
-    return {plan_.backup_id, summary_.backup.name, target.source->table_id};
+    return {manifest_id_, summary_.backup.name, target.source->table_id};
   }
 
   // The latest backup may have changed since the command that the operator repeats.
@@ -126,7 +126,7 @@ class ClusterRestore {
       const auto entry = schema.restore_claims->find(table->table_id);
       if (entry == schema.restore_claims->end()) continue;
       const RestoreClaim& claim = entry->second;
-      if (claim.is_finished || claim.backup_id == plan_.backup_id) continue;
+      if (claim.is_finished || claim.backup_id == manifest_id_) continue;
       return make_error(
           ErrorCode::conflict,
           "nothing was restored: the latest backup is {0}, but table {1} has an "
@@ -217,7 +217,7 @@ class ClusterRestore {
     CO_ASSIGN_OR_RETURN(LossIds earlier_loss_ids, co_await fetch_earlier_loss_ids());
     SegmentScheduler scheduler(context_, request_.report_progress);
     for (const auto& [source_id, target] : targets_) {
-      const uint64_t hash = compute_target_hash(cluster_id_, plan_.backup_id, target,
+      const uint64_t hash = compute_target_hash(cluster_id_, manifest_id_, target,
                                                 earlier_loss_ids[target.table->table_id]);
       target_hashes_[source_id] = hash;
       const auto& finished_indexes = checkpoint_.finished_segments[hash] =
@@ -281,6 +281,9 @@ class ClusterRestore {
   const ClusterRestoreRequest& request_;
   ClusterRestoreSummary& summary_;
   const BackupPlan& plan_;
+  // Concurrent commands can each write a manifest for one backup, with other attempts.
+  const uint64_t manifest_id_ =
+      compute_hash(serialize(std::tie(plan_.backup_id, summary_.backup.manifest.end_microseconds)));
   const SnapshotManifest snapshot_;
   const Uuid cluster_id_ = cluster_.get_metadata()->get_topology().cluster_id;
   const bool is_same_cluster_ = plan_.cluster_id == cluster_id_;
@@ -300,8 +303,8 @@ class ClusterRestore {
 Task<Result<ClusterRestoreSummary>> restore_backup(BackupContext& context,
                                                    ClusterRestoreRequest request) {
   ClusterRestoreSummary summary;
-  CO_ASSIGN_OR_RETURN(summary.backup,
-                      co_await load_backup(context, request.location, request.name));
+  CO_ASSIGN_OR_RETURN(summary.backup, co_await load_backup(context, request.location, request.name,
+                                                           request.tables.selection));
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await begin_backup_command(context));
   ClusterRestore restore(context, request, summary);
   CO_RETURN_IF_ERROR(co_await restore.check_request());

@@ -12,6 +12,7 @@
 #include <optional>
 #include <pugixml.hpp>
 #include <ranges>
+#include <set>
 #include <span>
 
 #include "security/secrets.h"
@@ -26,6 +27,9 @@ constexpr long kMinBytesPerSecond = 1024;
 // Of a listing or an error.
 constexpr size_t kMaxDocumentSize = 4_MiB;
 constexpr size_t kMaxPrefixSize = 512;
+// Of all pages of one listing, each of which has up to 1,000 entries.
+constexpr size_t kMaxListingPageCount = 1000;
+constexpr size_t kMaxListingBytes = 16_MiB;
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 struct ConfigKey {
@@ -129,16 +133,18 @@ class S3Store final : public ObjectStore {
     const std::string prefix = location_.prefix + directory;
     DirectoryListing result;
     std::string continuation;
+    std::set<std::string> tokens;
+    size_t byte_count = 0;
     do {
       // libcurl 7.88 signs the query as it is written, so its parameters must be sorted.
       const std::string query =
           fmt::format("?{}delimiter=%2F&list-type=2&prefix={}", continuation, escape_text(prefix));
       ASSIGN_OR_RETURN(const ByteBuffer body, send_request(query, std::nullopt, kMaxDocumentSize));
       pugi::xml_document document;
-      document.load_buffer(body.data(), body.size());
+      const bool is_parsed = document.load_buffer(body.data(), body.size());
       const pugi::xml_node listing = document.child("ListBucketResult");
-      if (!listing)
-        return make_error(ErrorCode::io_error, "{} has returned no listing", bucket_url_);
+      if (!is_parsed || !listing) return make_listing_error("is cut off or malformed");
+      byte_count += body.size();
       for (const pugi::xml_node entry : listing.children("CommonPrefixes")) {
         const std::string_view path = entry.child_value("Prefix");
         if (!path.starts_with(prefix) || !path.ends_with('/') || path == prefix) continue;
@@ -150,13 +156,24 @@ class S3Store final : public ObjectStore {
         result.object_sizes[key.substr(prefix.size())] = entry.child("Size").text().as_ullong();
       }
       const std::string token = listing.child_value("NextContinuationToken");
-      const bool is_truncated = listing.child("IsTruncated").text().as_bool() && !token.empty();
+      const bool is_truncated = listing.child("IsTruncated").text().as_bool();
+      if (is_truncated && (token.empty() || !tokens.insert(token).second)) {
+        return make_listing_error("is truncated without a new continuation token");
+      }
+      if (tokens.size() >= kMaxListingPageCount || byte_count > kMaxListingBytes) {
+        return make_listing_error(
+            fmt::format("exceeds {} pages or {} bytes", kMaxListingPageCount, kMaxListingBytes));
+      }
       continuation = is_truncated ? fmt::format("continuation-token={}&", escape_text(token)) : "";
     } while (!continuation.empty());
     return result;
   }
 
  private:
+  std::unexpected<Error> make_listing_error(std::string_view description) const {
+    return make_error(ErrorCode::io_error, "a listing of {} {}", bucket_url_, description);
+  }
+
   std::string escape_text(const std::string& text) const {
     const std::unique_ptr<char, void (*)(void*)> escaped(
         curl_easy_escape(handle_.get(), text.c_str(), static_cast<int>(text.size())), curl_free);

@@ -1,5 +1,7 @@
 #include "backup/cluster/segment_job.h"
 
+#include <fmt/ranges.h>
+
 #include "backup/backup_hold.h"
 #include "backup/cluster/segment_scanner.h"
 #include "backup/keep_alive.h"
@@ -7,6 +9,7 @@
 #include "backup/table_selection.h"
 #include "cluster/cluster_service.h"
 #include "model/legacy_keys.h"
+#include "model/omitted_cells.h"
 #include "runtime/scheduling/backlog.h"
 #include "storage/store.h"
 
@@ -160,11 +163,22 @@ Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader, co
   co_return read_status ? write_status : read_status;
 }
 
-Task<Result<>> verify_segment(SegmentReader& reader) {
+Task<Result<>> verify_parts(SegmentReader& reader) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<PartitionPart> part, co_await reader.read_next_part());
     if (!part) co_return Result<>();
+    if (!has_placeholders(part->data)) continue;
+    co_return make_error(ErrorCode::corruption, "the partition at token {}: {}",
+                         compute_token(part->key), kPlaceholderDescription);
   }
+}
+
+Task<Result<>> verify_segment(SegmentReader& reader) {
+  const Result<> status = co_await verify_parts(reader);
+  if (status || status.error().code != ErrorCode::corruption) co_return status;
+  CO_ASSIGN_OR_RETURN(std::vector<std::string> damage, co_await reader.list_further_damage());
+  damage.insert(damage.begin(), status.error().message);
+  co_return make_error(ErrorCode::corruption, "{}", fmt::join(damage, "; "));
 }
 
 Task<Result<SegmentResult>> read_segment(BackupContext& context, BackupLocation& location,

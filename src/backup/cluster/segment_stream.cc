@@ -102,17 +102,19 @@ std::unexpected<Error> SegmentReader::make_damage_error(std::string_view descrip
   return make_error(ErrorCode::corruption, "{} {}", location_.format_url(name), description);
 }
 
-Task<Result<>> SegmentReader::load_next_object() {
+Task<Result<ByteBuffer>> SegmentReader::fetch_next_object() {
   if (loaded_object_count_ == 0) transfer_.spawn(download_object(0));
   co_await transfer_.wait();
   const DataObject expected = index_.objects[loaded_object_count_++];
-  if (!downloaded_object_ && downloaded_object_.error().code == ErrorCode::not_found) {
-    co_return make_damage_error("is missing");
-  }
-  CO_ASSIGN_OR_RETURN(const ByteBuffer object, std::exchange(downloaded_object_, {}));
+  Result<ByteBuffer> download = std::exchange(downloaded_object_, {});
+  if (!download && download.error().code == ErrorCode::io_error) co_return download;
   if (loaded_object_count_ < index_.objects.size()) {
     transfer_.spawn(download_object(loaded_object_count_));
   }
+  if (!download && download.error().code == ErrorCode::not_found) {
+    co_return make_damage_error("is missing");
+  }
+  CO_ASSIGN_OR_RETURN(ByteBuffer object, std::move(download));
   uint32_t checksum = 0;
   for (size_t offset = 0; offset < object.size(); offset += kBlockBytes) {
     checksum = compute_crc32c(object.view().substr(offset, kBlockBytes), checksum);
@@ -121,6 +123,22 @@ Task<Result<>> SegmentReader::load_next_object() {
   if (object.size() != expected.size || checksum != expected.checksum) {
     co_return make_damage_error("is truncated, or its checksum differs");
   }
+  co_return object;
+}
+
+Task<Result<std::vector<std::string>>> SegmentReader::list_further_damage() {
+  std::vector<std::string> descriptions;
+  while (loaded_object_count_ < index_.objects.size()) {
+    const Result<ByteBuffer> object = co_await fetch_next_object();
+    if (object) continue;
+    if (object.error().code != ErrorCode::corruption) co_return std::unexpected(object.error());
+    descriptions.push_back(object.error().message);
+  }
+  co_return descriptions;
+}
+
+Task<Result<>> SegmentReader::load_next_object() {
+  CO_ASSIGN_OR_RETURN(const ByteBuffer object, co_await fetch_next_object());
   std::vector<std::pair<uint32_t, Bytes>> blocks;
   size_t total_size = 0;
   for (ByteReader reader(object); !reader.is_at_end();) {

@@ -63,10 +63,15 @@ class SegmentReader {
   // Returns a valid part, which lives until the next call, or nothing after the last one.
   // Errors: corruption: an object is missing or damaged. io_error.
   Task<Result<std::optional<PartitionPart>>> read_next_part();
+  // After damage, compares the unread objects with their checksums, and describes those that are
+  // missing or differ. Errors: io_error.
+  Task<Result<std::vector<std::string>>> list_further_damage();
   Task<> wait_for_transfer();
 
  private:
   Task<> download_object(size_t object_index);
+  // Errors: corruption: it is missing, or differs from its checksum. io_error.
+  Task<Result<ByteBuffer>> fetch_next_object();
   Task<Result<>> load_next_object();
   std::unexpected<Error> make_damage_error(std::string_view description) const;
 

@@ -30,8 +30,10 @@ backup::BackupProgressListener make_segment_listener(const AdminCall& call) {
 
 Json describe_backup(const backup::BackupDescription& backup) {
   const backup::BackupManifest& manifest = backup.manifest;
-  if (!backup.damage.empty()) {
-    return {{"name", backup.name}, {"state", "damaged"}, {"error", backup.damage}};
+  if (const std::optional<Error>& error = backup.read_error) {
+    return {{"name", backup.name},
+            {"state", error->code == ErrorCode::io_error ? "unreadable" : "damaged"},
+            {"error", error->message}};
   }
   Json description{{"name", backup.name},
                    {"state", backup.is_complete ? "complete" : "incomplete"},
