@@ -118,8 +118,9 @@ Task<Result<ByteBuffer>> Forwarder::forward_request(const ReplicaMap& replica_ma
       break;
     }
     error = round.report_failure().error();
-    // `unavailable` means that every replica was absent, as opposed to slow or overloaded.
-    if (is_write && error.code == ErrorCode::unavailable && round_count++ < kMaxWriteRoundCount) {
+    // `unavailable` means that every replica was absent, as opposed to slow or overloaded. The
+    // fences of several gaining nodes can close the connections to all of them in turn.
+    if (error.code == ErrorCode::unavailable && round_count++ < kMaxWriteRoundCount) {
       continue;
     }
     if (is_write && error.code == ErrorCode::overloaded &&
