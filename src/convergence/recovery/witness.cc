@@ -78,13 +78,16 @@ Task<> Witness::run_observation_loop() {
     const DiskPosition local_position = co_await context_.capture_position();
     const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
     std::set<NodeId> peers = neighbors_;
+    std::set<NodeId> peers_with_copies;
     for (const auto& core_cursors : cursors->by_core) {
       for (const auto& [peer, cursor] : core_cursors.cursors) peers.insert(peer);
+      for (const auto& [peer, number] : core_cursors.copies) peers_with_copies.insert(peer);
     }
+    peers.insert(peers_with_copies.begin(), peers_with_copies.end());
     const size_t turn_count = (peers.size() - 1) / kIdleObservationsPerPeriod + 1;
     size_t turn = period;
     for (const NodeId peer : peers) {
-      const bool has_turn = turn++ % turn_count == 0;
+      const bool has_turn = turn++ % turn_count == 0 || peers_with_copies.contains(peer);
       if (!context_.get_cluster().is_node_up(peer)) continue;
       LogPositions progress = local_position.log_positions;
       for (const auto& core_cursors : cursors->by_core) {
@@ -373,7 +376,7 @@ Task<Result<WitnessReport>> Witness::handle_report(WitnessReportRequest request)
     }
     co_return co_await context_.call_node(request.source, request, kObservationTimeout);
   }
-  if (co_await holds_on_any_core(&replication::CatchUpService::has_dropped_writes, request.peer)) {
+  if (co_await holds_on_any_core(&replication::CatchUpService::would_need_pull, request.peer)) {
     co_return make_error(ErrorCode::not_ready, "the witness has dropped writes from its backlog");
   }
   co_return WitnessReport{context_.get_metadata()->get_epoch(), context_.purge.get_state(),

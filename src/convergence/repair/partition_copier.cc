@@ -13,6 +13,11 @@ using replication::OwnedPartitionKey;
 constexpr size_t kMaxActivePullCount = 4;
 constexpr size_t kMaxRequestedPullCount = 256;
 
+struct ServedCopy {
+  replication::UnconfirmedCopies::Handle handle;
+  std::unique_ptr<storage::PartitionSnapshot> snapshot;
+};
+
 Result<> validate_key(const OwnedPartitionKey& key, const storage::Store& store) {
   if (store.owns_token(key.token)) return {};
   return make_error(ErrorCode::conflict, "core {} of {} does not own token {}", get_core_id(),
@@ -24,8 +29,8 @@ Result<> validate_key(const OwnedPartitionKey& key, const storage::Store& store)
 PartitionCopier::PartitionCopier(RepairContext& context)
     : context_(context), requested_pulls_(kMaxRequestedPullCount, context.options.request_timeout) {
   context.rpc.register_call_handler<OpenSnapshotRequest>(
-      [this](rpc::Endpoint /*source*/, OpenSnapshotRequest request) {
-        return open_snapshot(std::move(request));
+      [this](rpc::Endpoint source, OpenSnapshotRequest request) {
+        return open_snapshot(source.host_id, std::move(request));
       });
   context.rpc.register_call_handler<CloseSnapshotRequest>(
       [this](rpc::Endpoint /*source*/, CloseSnapshotRequest request) {
@@ -149,25 +154,38 @@ Task<> PartitionCopier::run_requested_pull(PullPartitionRequest request,
   pull->is_finished.set();
 }
 
-Task<Result<std::monostate>> PartitionCopier::open_snapshot(OpenSnapshotRequest request) {
+Task<Result<std::monostate>> PartitionCopier::open_snapshot(Uuid destination_host_id,
+                                                            OpenSnapshotRequest request) {
   const OwnedPartitionKey& key = request.key;
   CO_RETURN_IF_ERROR(validate_key(key, context_.store));
+  const auto metadata = context_.cluster.get_metadata();
+  const cluster::NodeInfo* destination =
+      metadata ? metadata->get_topology().find_node_by_host_id(destination_host_id) : nullptr;
+  if (destination == nullptr) {
+    co_return make_error(ErrorCode::not_ready, "host id {} is not in the local metadata yet",
+                         format_uuid(destination_host_id));
+  }
+  const auto served = std::make_shared<ServedCopy>();
+  served->handle =
+      co_await context_.coordinator.get_catch_up().begin_partition_copy(destination->id);
+  // An import is visible before the log position advances, which is all that witnesses observe.
+  std::ignore = co_await context_.installation_mutex.acquire();
   CO_RETURN_IF_ERROR(context_.check_source_state(key.table_id, {key.token, key.token},
                                                  request.accepts_incomplete_data));
   if (context_.served_snapshots.is_full()) {
     co_return make_error(ErrorCode::overloaded, "{} partition snapshots are open for repairs",
                          RepairContext::kMaxServedSnapshotCount);
   }
-  CO_ASSIGN_OR_RETURN(std::unique_ptr<storage::PartitionSnapshot> snapshot,
-                      context_.store.open_partition_snapshot(key.get_view()));
-  context_.served_snapshots.add_session(request.snapshot_id, std::move(snapshot));
+  CO_ASSIGN_OR_RETURN(served->snapshot, context_.store.open_partition_snapshot(key.get_view()));
+  context_.served_snapshots.add_session(request.snapshot_id, {served, served->snapshot.get()});
   co_return std::monostate();
 }
 
 Task<Result<std::monostate>> PartitionCopier::close_snapshot(CloseSnapshotRequest request) {
   context_.served_snapshots.remove_session(request.snapshot_id);
+  // The session may have expired during a slow installation.
   if (request.has_installed_data) {
-    context_.coordinator.get_catch_up().record_sent_copy(request.destination);
+    co_await context_.coordinator.get_catch_up().begin_partition_copy(request.destination);
   }
   co_return std::monostate();
 }

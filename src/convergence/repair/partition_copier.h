@@ -37,7 +37,7 @@ class PartitionCopier final : public replication::RepairHooks {
   Task<Result<uint64_t>> pull_partition(PullPartitionRequest request);
   Task<Result<std::optional<uint64_t>>> serve_pull(PullPartitionRequest request);
   Task<> run_requested_pull(PullPartitionRequest request, std::shared_ptr<RequestedPull> pull);
-  Task<Result<std::monostate>> open_snapshot(OpenSnapshotRequest request);
+  Task<Result<std::monostate>> open_snapshot(Uuid destination_host_id, OpenSnapshotRequest request);
   Task<Result<std::monostate>> close_snapshot(CloseSnapshotRequest request);
 
   RepairContext& context_;

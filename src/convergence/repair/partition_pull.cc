@@ -111,6 +111,9 @@ Task<Result<uint64_t>> PartitionPull::stage_and_install() {
     if (!staged_.is_empty()) CO_RETURN_IF_ERROR(check_installation());
   }
   if (!staged_.is_empty()) {
+    // The source may hold the rows outside every log, as after an upload.
+    const auto copy =
+        co_await context_.coordinator.get_catch_up().begin_partition_copy(source_.node);
     CO_RETURN_IF_ERROR(co_await install_partition(context_, key_, staged_, stamp_,
                                                   [this] { return check_installation(); }));
     context_.stored_bytes.increment(staged_bytes_);

@@ -103,13 +103,31 @@ Task<Result<>> CatchUpService::log_copied_partition(Mutation mutation, MutationS
   co_return {};
 }
 
-void CatchUpService::record_sent_copy(NodeId peer) {
-  if (requires_confirmations_) unconfirmed_copies_[peer] = ++sent_copy_count_;
+Task<UnconfirmedCopies::Handle> CatchUpService::begin_partition_copy(NodeId peer) {
+  if (!requires_confirmations_) co_return nullptr;
+  UnconfirmedCopies::Handle copy = unconfirmed_copies_.add_copy(peer, RepairCause::dropped_writes);
+  // A running checkpoint may be replacing `saved_state_` by a state without the peer.
+  std::ignore = co_await checkpoint_mutex_.acquire();
+  if (!saved_state_ || std::ranges::count(saved_state_->peers_with_dropped_writes, peer) == 0) {
+    // A full disk must not prevent a read repair.
+    std::ignore = co_await save_checkpoint();
+  }
+  co_return copy;
+}
+
+void CatchUpService::record_received_files(NodeId peer) {
+  if (requires_confirmations_) unconfirmed_copies_.add_copy(peer, RepairCause::copied_range);
+}
+
+bool CatchUpService::would_need_pull(NodeId peer) const {
+  const auto copy = unconfirmed_copies_.get_entries().find(peer);
+  return has_dropped_writes(peer) || (copy != unconfirmed_copies_.get_entries().end() &&
+                                      copy->second.cause == RepairCause::dropped_writes);
 }
 
 CursorSnapshot CatchUpService::capture_cursors() const {
   const PendingWrites& pending = deliveries_.get_pending_writes();
-  CursorSnapshot snapshot{.sent_copy_count = sent_copy_count_};
+  CursorSnapshot snapshot{.copies = unconfirmed_copies_.take_snapshot()};
   if (recent_log_ends_.size() > kWriteExpiryTickCount)
     snapshot.expired_end = recent_log_ends_.front();
   for (const NodeId peer : pending.list_peers()) snapshot.cursors[peer] = get_cursor(peer);
@@ -117,10 +135,7 @@ CursorSnapshot CatchUpService::capture_cursors() const {
 }
 
 void CatchUpService::confirm_snapshot(NodeId peer, const CursorSnapshot& snapshot) {
-  if (const auto copy = unconfirmed_copies_.find(peer);
-      copy != unconfirmed_copies_.end() && copy->second <= snapshot.sent_copy_count) {
-    unconfirmed_copies_.erase(copy);
-  }
+  unconfirmed_copies_.confirm_snapshot(peer, snapshot.copies);
   const auto cursor = snapshot.cursors.find(peer);
   if (cursor == snapshot.cursors.end()) return;
   confirm_cursor(peer, cursor->second);
@@ -133,18 +148,16 @@ void CatchUpService::confirm_snapshot(NodeId peer, const CursorSnapshot& snapsho
 void CatchUpService::confirm_cursor(NodeId peer, LogSequence cursor) {
   LogSequence& confirmed_cursor = get_confirmed_cursor(peer);
   confirmed_cursor = std::max(confirmed_cursor, cursor);
-  const auto drop = unconfirmed_drops_.find(peer);
-  if (drop != unconfirmed_drops_.end() && cursor >= drop->second) unconfirmed_drops_.erase(drop);
 }
 
 void CatchUpService::rewind_cursor(NodeId peer, LogSequence first, LogSequence last) {
   PendingWrites& pending = deliveries_.get_pending_writes();
   if (!is_backlog_recovered_) early_restarted_peers_.insert(peer);
-  if (unconfirmed_drops_.contains(peer)) {
-    deliveries_.mark_lost_records(peer, unconfirmed_drops_.at(peer));
-  }
-  if (unconfirmed_copies_.erase(peer) != 0) {
-    deliveries_.mark_for_repair(peer, RepairCause::copied_range);
+  unconfirmed_copies_.restore_mark(peer, deliveries_);
+  // A running repair has compared data with the earlier process, so it must not end the mark.
+  if (repairing_peers_.contains(peer) && needs_repair(peer) &&
+      deliveries_.get_repair_marks().at(peer) != 0) {
+    deliveries_.mark_for_repair(peer, RepairCause::new_partner);
   }
   if (std::ranges::count(pending.list_peers(), peer) == 0) return;
   first = std::max({first, get_confirmed_cursor(peer), LogSequence{1}});
@@ -380,7 +393,7 @@ void CatchUpService::forget_removed_peers() {
     if (node.state != cluster::MemberState::removed) continue;
     deliveries_.get_pending_writes().drop_backlogs(node.id);
     deliveries_.remove_all_marks(node.id);
-    unconfirmed_copies_.erase(node.id);
+    unconfirmed_copies_.remove_peer(node.id);
     deliveries_.get_peer_verification().skip_verification(node.id);
     confirm_cursor(node.id, storage::kRetainNothing);
   }
@@ -462,9 +475,18 @@ Task<Result<>> CatchUpService::repair_marked_data(NodeId peer) {
   }
   if (const uint64_t mark = needs_repair(peer) ? deliveries_.get_repair_marks().at(peer) : 0) {
     CO_RETURN_IF_ERROR(co_await repair_with_peer_(peer));
-    deliveries_.complete_repair(peer, mark);
+    complete_repair(peer, mark);
   }
   co_return outcome;
+}
+
+void CatchUpService::complete_repair(NodeId peer, uint64_t mark) {
+  if (requires_confirmations_ && needs_repair(peer)) {
+    unconfirmed_copies_.add_copy(
+        peer, has_dropped_writes(peer) ? RepairCause::dropped_writes : RepairCause::copied_range,
+        get_lost_records_end(peer));
+  }
+  deliveries_.complete_repair(peer, mark);
 }
 
 Task<> CatchUpService::run_checkpoint_loop() {
@@ -518,12 +540,15 @@ Task<> CatchUpService::enforce_quota() {
     if (backlog_bytes <= quota_bytes + unreleasable_bytes) continue;
     log_warning("node {} needs a repair: its backlog of {} bytes exceeds the quota of {} bytes",
                 peer, backlog_bytes, quota_bytes);
-    deliveries_.get_pending_writes().drop_backlogs(peer);
-    deliveries_.mark_lost_records(peer, deliveries_.get_last_submitted_sequence() + 1);
-    confirm_cursor(peer, get_cursor(peer));
-    unconfirmed_drops_[peer] = get_cursor(peer);
+    drop_backlog(peer);
     context_.metrics.dropped_log_records.increment(deliveries_.get_cursor(peer) - cursor);
   }
+}
+
+void CatchUpService::drop_backlog(NodeId peer) {
+  deliveries_.get_pending_writes().drop_backlogs(peer);
+  deliveries_.mark_lost_records(peer, deliveries_.get_last_submitted_sequence() + 1);
+  confirm_cursor(peer, get_cursor(peer));
 }
 
 CursorState CatchUpService::capture_state() {
@@ -534,17 +559,20 @@ CursorState CatchUpService::capture_state() {
     if (requires_confirmations_) cursor = std::min(cursor, get_confirmed_cursor(peer));
     if (cursor < state.default_cursor) state.lagging_cursors[peer] = cursor;
   }
-  for (const auto& [peer, mark] : deliveries_.get_repair_marks()) {
+  std::set<NodeId> marked_peers;
+  for (const auto& [peer, mark] : deliveries_.get_repair_marks()) marked_peers.insert(peer);
+  const auto& copies = unconfirmed_copies_.get_entries();
+  for (const auto& [peer, copy] : copies) marked_peers.insert(peer);
+  for (const NodeId peer : marked_peers) {
     // The file has no marked partitions, so it has the next stronger mark in their place.
-    if (has_dropped_writes(peer) || deliveries_.has_refused_copies(peer)) {
+    if (would_need_pull(peer) || deliveries_.has_refused_copies(peer)) {
       state.peers_with_dropped_writes.push_back(peer);
-      state.lost_record_ends[peer] = get_lost_records_end(peer);
+      state.lost_record_ends[peer] =
+          std::max(get_lost_records_end(peer),
+                   copies.contains(peer) ? copies.at(peer).lost_records_end : LogSequence());
     } else {
       state.peers_with_copied_ranges.push_back(peer);
     }
-  }
-  for (const auto& [peer, copy_count] : unconfirmed_copies_) {
-    if (!needs_repair(peer)) state.peers_with_copied_ranges.push_back(peer);
   }
   return state;
 }

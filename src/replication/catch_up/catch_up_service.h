@@ -6,6 +6,7 @@
 #include "replication/catch_up/catch_up_dependencies.h"
 #include "replication/catch_up/cursor_file.h"
 #include "replication/catch_up/settled_ranges.h"
+#include "replication/catch_up/unconfirmed_copies.h"
 
 namespace widecore::replication {
 
@@ -14,8 +15,7 @@ struct CursorSnapshot {
   std::map<NodeId, LogSequence> cursors;
   // No coordinator counts an acknowledgement of a record below it any more.
   LogSequence expired_end;
-  // The number of record_sent_copy() calls so far.
-  uint64_t sent_copy_count = 0;
+  UnconfirmedCopies::Snapshot copies;
 };
 
 // What a peer has of one core's data, in ascending order.
@@ -53,9 +53,13 @@ class CatchUpService {
   // task slice that appends the record.
   Task<Result<>> log_copied_partition(Mutation mutation, MutationStamp stamp,
                                       std::function<Result<>()> check_precondition);
-  // Call after `peer` may have installed a copy from this core. No replay would restore it, so the
-  // peer needs a repair if it restarts before the next confirm_snapshot().
-  void record_sent_copy(NodeId peer);
+  // Call before a large partition is copied to or from `peer`, and keep the result until the copy
+  // ends. The copy may complete a quorum, so if `peer` restarts before a later confirm_snapshot(),
+  // it counts as having dropped writes. That is durable on completion, unless the disk fails.
+  Task<UnconfirmedCopies::Handle> begin_partition_copy(NodeId peer);
+  // Call after files were streamed from `peer`. It needs a repair if it restarts before a later
+  // confirm_snapshot().
+  void record_received_files(NodeId peer);
 
   // A peer that loses its newest writes must get them again. So from this call on, the log is
   // retained, and a restart resumes, not from a peer's cursor but from its last confirmed one.
@@ -64,6 +68,8 @@ class CatchUpService {
   // ended at `last_sequence`. Every decision that relies on the peer's copy must use this function.
   DeliveryState get_delivery_state(NodeId peer, LogSequence last_sequence) const;
   void mark_for_repair(NodeId peer, RepairCause cause) { deliveries_.mark_for_repair(peer, cause); }
+  // Replaces all records that are pending or unconfirmed for `peer` by a repair mark.
+  void drop_backlog(NodeId peer);
   // No record below the result is pending for `peer`. That includes the dropped ones.
   LogSequence get_cursor(NodeId peer) const { return deliveries_.get_cursor(peer); }
   PeerVerification& get_peer_verification() { return deliveries_.get_peer_verification(); }
@@ -79,6 +85,8 @@ class CatchUpService {
   // Whether `peer` may lack writes that no replay will deliver.
   bool needs_repair(NodeId peer) const { return deliveries_.get_repair_marks().contains(peer); }
   bool has_dropped_writes(NodeId peer) const { return deliveries_.has_dropped_writes(peer); }
+  // Whether has_dropped_writes() is true, or would be after rewind_cursor().
+  bool would_need_pull(NodeId peer) const;
   // No log record from the result on was lost, or dropped for the quota, before `peer` had it.
   LogSequence get_lost_records_end(NodeId peer) const {
     return deliveries_.get_lost_records_end(peer);
@@ -124,6 +132,7 @@ class CatchUpService {
   Task<> run_replay(NodeId peer);
   Task<> run_repair(NodeId peer);
   Task<Result<>> repair_marked_data(NodeId peer);
+  void complete_repair(NodeId peer, uint64_t mark);
   Task<> run_checkpoint_loop();
   Task<> enforce_quota();
   CursorState capture_state();
@@ -136,11 +145,7 @@ class CatchUpService {
   RepairFunction repair_with_peer_;
   bool requires_confirmations_ = false;
   std::map<NodeId, LogSequence> confirmed_cursors_;
-  // The cursors up to which records were dropped for the quota without having been confirmed.
-  std::map<NodeId, LogSequence> unconfirmed_drops_;
-  uint64_t sent_copy_count_ = 0;
-  // Its value after the last copy that each peer was sent, until that copy is confirmed.
-  std::map<NodeId, uint64_t> unconfirmed_copies_;
+  UnconfirmedCopies unconfirmed_copies_;
   // The default cursor of the last checkpoint, at which a new peer starts.
   LogSequence checkpoint_cursor_ = start_sequence_;
   // The end of the log at the previous tick. A peer whose cursor is below it is behind.
