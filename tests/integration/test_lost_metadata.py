@@ -37,6 +37,11 @@ def test_survivor_of_two_lost_disks_recovers_the_quorum(start_cluster: StartClus
     survivor.run_admin_command("recover-metadata-quorum", "--lost-nodes", addresses)
     with ThreadPoolExecutor() as executor:
         list(executor.map(cluster.start_node, lost_nodes))
+    wait_until(
+        lambda: "a quorum has lost its data" in lost_nodes[0].read_log(),
+        "the rebuild waits for the operator",
+    )
+    lost_nodes[0].run_admin_command("accept-data-loss")
     for node in lost_nodes:
         node.wait_until_recovered()
     wait_until(

@@ -6,6 +6,6 @@
 
 **Cause.** A source that has not verified its disk reports a total loss, so the rebuild records a permanent one.
 
-**Open.** No fix was tried. Such a source may turn out to be rolled back, so counting it as intact could hide a real loss. Waiting for its verification would add a wait to every rebuild, and the merge of purge states cannot withdraw a record.
+**Fix.** A rebuild now waits for [intact replicas](../recovery/lost-quorum-is-rebuilt-silently.md), so it waits for their verification. Such a source may turn out to be rolled back, so counting it as intact could hide a real loss.
 
-**Test.** Expected failure: `TwoReplicaReceiptTest.KnownIssueRebuildFromUnverifiedReplicasInvalidatesARestore`.
+**Test.** `TwoReplicaReceiptTest.RebuildBesideUnverifiedReplicasLeavesARestoreComplete`.

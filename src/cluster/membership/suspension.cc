@@ -119,6 +119,16 @@ bool intersects_quorums_of(const Topology& topology, const ReplicaMap& placement
                              });
 }
 
+bool intersects_shared_quorums_of(const Topology& topology, const ReplicaMap& placement,
+                                  Token token, NodeId node,
+                                  absl::FunctionRef<bool(NodeId)> has_data) {
+  return std::ranges::all_of(
+      list_quorum_groups(topology, placement, token, node), [&](const std::vector<NodeId>& group) {
+        return group.size() == 1 ||
+               intersects_every_quorum(std::ranges::count_if(group, has_data), group.size());
+      });
+}
+
 // Half of the replicas of each datacenter are also half of all.
 bool intersects_all_quorums(const Topology& topology, const ReplicaMap& placement, Token token,
                             absl::FunctionRef<bool(NodeId)> has_data) {

@@ -13,6 +13,10 @@ namespace widecore::cluster {
 // dead or have the data counts as covered, since no wait could bring more of its writes back.
 bool intersects_quorums_of(const Topology& topology, const ReplicaMap& placement, Token token,
                            NodeId absent, absl::FunctionRef<bool(NodeId)> has_data);
+// Like intersects_quorums_of(), but exempts only a datacenter in which `node` is the sole replica.
+bool intersects_shared_quorums_of(const Topology& topology, const ReplicaMap& placement,
+                                  Token token, NodeId node,
+                                  absl::FunctionRef<bool(NodeId)> has_data);
 // Tells whether every quorum of `token`, in each datacenter and in total, includes a replica for
 // which `has_data` holds. No datacenter is exempt, so another replica may discard its copy.
 bool intersects_all_quorums(const Topology& topology, const ReplicaMap& placement, Token token,

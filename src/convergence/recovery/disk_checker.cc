@@ -38,6 +38,7 @@ Result<> DiskChecker::compare_epoch(MetadataEpoch epoch) {
 // then, and this node may hold the only copy of a write there.
 Task<Result<>> DiskChecker::compare_purge_state(NodeId peer, const PurgeState& peer_state) {
   if (context_.state.is_rebuilding || !context_.is_purge_state_known()) co_return Result<>();
+  const bool has_added_gains = add_forgotten_gains();
   // Gained spans are among them, and their rounds did not include this node.
   TableSpans known_damage;
   for (const Loss& loss : context_.state.losses) {
@@ -86,13 +87,32 @@ Task<Result<>> DiskChecker::compare_purge_state(NodeId peer, const PurgeState& p
       }
     }
   }
-  if (!is_behind) co_return Result<>();
+  if (!is_behind) co_return has_added_gains ? co_await commit_losses() : Result<>();
   context_.state.missed_purge_state.merge_from(peer_state);
   if (has_new_damage) {
     log_warning("this disk is older than the purge horizon of {}, and will be rebuilt",
                 context_.format_node(peer));
   }
   co_return co_await commit_losses();
+}
+
+// The leader does not repeat a copy stage that a later state of this disk has completed. An old
+// disk may still have the rows from when the node last had a gained span.
+bool DiskChecker::add_forgotten_gains() {
+  const auto metadata = context_.get_metadata();
+  const std::optional<cluster::Transition>& transition = metadata->get_topology().transition;
+  if (!transition || transition->plan_epoch == context_.state.copying_plan_epoch ||
+      transition->plan_epoch == checked_plan_epoch_ ||
+      std::ranges::all_of(context_.state.losses, &Loss::is_redundant)) {
+    return false;
+  }
+  checked_plan_epoch_ = transition->plan_epoch;
+  for (const ReplicatedSpan& part : list_replicated_spans(*metadata)) {
+    if (!part.is_gained) continue;
+    context_.add_loss_on_all_cores(
+        {.table_id = part.table_id, .span = part.span, .is_damaged = true});
+  }
+  return true;
 }
 
 // A failure of the local disk must not look like that of a witness.

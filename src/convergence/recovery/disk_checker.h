@@ -22,10 +22,13 @@ class DiskChecker {
   Task<Result<>> commit_losses();
 
  private:
+  // Records the gained spans as damaged, if the disk has lost data and lacks their gain.
+  bool add_forgotten_gains();
   void retain_witnessed_boots(const Uuid& host_id, uint64_t last_boot_id);
   Task<Result<DiskPosition>> handle_observation(rpc::Endpoint source, ObservationRequest request);
 
   RecoveryContext& context_;
+  MetadataEpoch checked_plan_epoch_;  // Of the last add_forgotten_gains() that had an effect.
 };
 
 }  // namespace widecore::convergence

@@ -158,6 +158,7 @@ Task<Result<>> DiskVerifier::request_acknowledgement_fence(NodeId peer) {
       machine_.record_continuous_witness(peer);
     }
     context_.active_witnesses[peer] = run;
+    context_.peer_boot_ids[peer] = run.boot_id;
   }
   context_.peer_deliveries[peer] = response.delivery_exclusions;
   TableSpans& peer_losses = context_.peer_losses[peer] = {};

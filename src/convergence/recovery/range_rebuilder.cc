@@ -1,6 +1,7 @@
 #include "convergence/recovery/range_rebuilder.h"
 
 #include "base/logging.h"
+#include "cluster/membership/replica_sets.h"
 #include "cluster/membership/suspension.h"
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/concurrent_copies.h"
@@ -166,7 +167,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   co_await context_.publish_restrictions();
   CO_RETURN_IF_ERROR(co_await context_.save_state());
   CO_RETURN_IF_ERROR(outcome);
-  co_return std::ranges::count(jobs, false, &Job::has_all_sources);
+  co_return std::ranges::count_if(jobs, &Job::may_miss_writes);
 }
 
 // A replica that is no source still considers its writes delivered to this node, and may lack rows
@@ -176,7 +177,7 @@ Task<Result<>> RangeRebuilder::request_repairs_with_omitted_replicas(const std::
   std::set<NodeId> peers;
   for (const Job& job : jobs) {
     for (const NodeId id : job.range.placement->list_joint_replicas(job.loss.span.last)) {
-      if (!job.has_all_sources || std::ranges::count(job.sources, id) == 0) peers.insert(id);
+      if (job.may_miss_writes() || std::ranges::count(job.sources, id) == 0) peers.insert(id);
     }
   }
   peers.erase(metadata->get_local_node_id());
@@ -265,8 +266,7 @@ bool RangeRebuilder::can_omit_replica(const Job& job, NodeId absent) const {
   });
 }
 
-// A rebuild from all replicas gets every copy that still exists. One without a dead replica, and
-// the copy of a gained range, need intact replicas in every quorum.
+// The quorums of a dead replica, and all quorums of a gained range, need an intact replica.
 Result<> RangeRebuilder::select_complete_sources(Job& job) const {
   const ReplicatedSpan& range = job.range;
   if (range.current_replica_count == 0) return {};  // No write was ever stored.
@@ -299,6 +299,32 @@ Result<> RangeRebuilder::select_complete_sources(Job& job) const {
   return {};
 }
 
+// A rebuild from all replicas gets every copy that still exists, but a write is gone if its whole
+// quorum has lost it. A range that is gained has no quorum with the local replica.
+Result<> RangeRebuilder::require_intact_quorums(Job& job) const {
+  if (job.range.is_gained || job.range.current_replica_count == 0) return {};
+  const auto metadata = context_.get_metadata();
+  const std::vector<NodeId> intact_sources = list_intact_sources(job);
+  const auto is_intact = [&](NodeId id) {
+    return std::ranges::count(intact_sources, id) != 0 ||
+           (id != metadata->get_local_node_id() && can_omit_replica(job, id));
+  };
+  if (job.loss.is_redundant ? !intact_sources.empty()
+                            : cluster::intersects_shared_quorums_of(
+                                  metadata->get_topology(), *job.range.placement,
+                                  job.loss.span.last, metadata->get_local_node_id(), is_intact)) {
+    for (const NodeId source : intact_sources)
+      job.intact_boot_ids[source] = context_.peer_boot_ids[source];
+    return {};
+  }
+  std::set<NodeId> recovering_sources(job.sources.begin(), job.sources.end());
+  std::erase_if(recovering_sources, is_intact);
+  return make_error(ErrorCode::not_ready,
+                    "too few replicas are intact, because {} is recovering too; if that lasts, a "
+                    "quorum has lost its data; see the admin command accept-data-loss",
+                    cluster::format_node_addresses(metadata->get_topology(), recovering_sources));
+}
+
 // Also rewrites the losses so that each lies in one replicated range of an existing table.
 Task<std::vector<RangeRebuilder::Job>> RangeRebuilder::plan_jobs(bool accepts_data_loss) {
   const auto metadata = context_.get_metadata();
@@ -320,6 +346,9 @@ Task<std::vector<RangeRebuilder::Job>> RangeRebuilder::plan_jobs(bool accepts_da
       std::erase_if(job.sources, is_down);
     } else if (const Result<> selected = select_complete_sources(job); !selected) {
       wait_reason_ = selected.error().message;
+    } else if (const Result<> intact = require_intact_quorums(job); !intact) {
+      wait_reason_ = intact.error().message;
+      job.has_all_sources = job.has_lost_quorum = accepts_data_loss;
     } else {
       job.has_all_sources = true;
     }
@@ -503,6 +532,12 @@ Task<Result<>> RangeRebuilder::run_job(const Job& job, StreamPlanner& streams) {
   const RepairScope scope{loss.span, {loss.table_id}};
   const std::vector<NodeId> row_sources =
       co_await streams.stream_span(loss, job.range, job.sources);
+  if (row_sources.size() != job.sources.size()) {
+    co_await run_on_core(loss.core, [&] {
+      replication::CatchUpService& catch_up = context_.cores[loss.core].coordinator->get_catch_up();
+      for (const NodeId source : job.sources) catch_up.record_received_files(source);
+    });
+  }
   for (const NodeId source : row_sources) {
     CO_RETURN_IF_ERROR(co_await run_on_core(loss.core, [&] {
       RepairService& repair = *context_.cores[loss.core].repair;
@@ -510,6 +545,14 @@ Task<Result<>> RangeRebuilder::run_job(const Job& job, StreamPlanner& streams) {
                  ? repair.pull_from_complete_peer(source, scope)
                  : repair.pull_from_peer(source, scope);
     }));
+  }
+  // A source that has restarted may have lost its disk, which only its next fence shows.
+  for (const auto& [source, boot_id] : job.intact_boot_ids) {
+    const auto position = context_.state.witnessed_positions.find(source);
+    if (position != context_.state.witnessed_positions.end() &&
+        position->second.boot_id != boot_id) {
+      co_return Result<>();
+    }
   }
   // If a purge round ended meanwhile, the next round discards the span and copies it again.
   if (needs_discard(loss)) co_return Result<>();

@@ -20,7 +20,7 @@ class RangeRebuilder {
   void start();
 
   // Rebuilds every loss from the replicas that are up, even if they are not all, or none.
-  // Returns the number of spans for which a replica was missing.
+  // Returns the number of spans for which a replica was missing, or too few were intact.
   Task<Result<size_t>> accept_data_loss();
 
   // Why the last round left losses.
@@ -38,13 +38,18 @@ class RangeRebuilder {
     bool has_all_sources = false;
     // The sources that must have lost nothing, because the copy relies on them alone.
     std::vector<NodeId> complete_sources;
+    // The processes that were intact at their fences.
+    std::map<NodeId, uint64_t> intact_boot_ids;
     bool is_discarded = false;  // By discard_gained_spans().
+    // The operator has accepted that some quorum has no intact replica.
+    bool has_lost_quorum = false;
 
+    bool may_miss_writes() const { return !has_all_sources || has_lost_quorum; }
     JobKey get_key() const { return {loss.table_id, loss.span.first, loss.span.last, loss.core}; }
   };
 
   Task<> run_rebuild_loop();
-  // Returns the number of jobs that lacked a source.
+  // Returns the number of jobs that may have missed writes.
   Task<Result<size_t>> run_round(bool accepts_data_loss);
   Task<Result<>> import_storage_losses();
   // Errors: not_ready: the local schema may lack a table that has lost data.
@@ -54,6 +59,8 @@ class RangeRebuilder {
   bool can_omit_replica(const Job& job, NodeId absent) const;
   // Sets Job::complete_sources. Errors: not_ready: the copy could miss an acknowledged write.
   Result<> select_complete_sources(Job& job) const;
+  // Sets Job::intact_boot_ids. Errors: not_ready: a quorum of this replica has no intact one.
+  Result<> require_intact_quorums(Job& job) const;
   Task<std::vector<Job>> plan_jobs(bool accepts_data_loss);
   Task<Result<>> request_repairs_with_omitted_replicas(const std::vector<Job>& jobs);
   Task<Result<>> fence_sources(const std::set<NodeId>& sources);

@@ -117,6 +117,7 @@ class RecoveryContext {
   TableSpans missed_purge_rounds;
   // What each peer had lost, or not verified, at its last fence.
   std::map<NodeId, TableSpans> peer_losses;
+  std::map<NodeId, uint64_t> peer_boot_ids;  // Of the processes that reported `peer_losses`.
   // AcknowledgementFenceResponse::delivery_exclusions by peer. They cannot grow while this node has
   // a loss.
   std::map<NodeId, std::set<Exclusion>> peer_deliveries;

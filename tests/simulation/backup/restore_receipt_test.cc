@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "cluster/cluster_metadata.h"
 #include "simulation/backup/backup_fixture.h"
@@ -130,6 +129,10 @@ class TwoReplicaReceiptTest : public BackupFixture {
       cluster_.get_machine(index).get_disk().wipe_contents();
     }
     cluster_.start_all_nodes();
+    if (indexes.size() > 1) {
+      simulation_.run_for(20s);
+      for (const size_t index : indexes) std::ignore = run_command(index, "accept-data-loss");
+    }
     for (const size_t index : indexes) start_node(index);
     simulation_.run_for(5s);
   }
@@ -153,7 +156,6 @@ class TwoReplicaReceiptTest : public BackupFixture {
 TEST_F(TwoReplicaReceiptTest, OnlyTheLossOfAllReplicasInvalidatesARestore) {
   wipe_disks({1});
   EXPECT_EQ(get_command_error(0, "check-restore"), "");
-  // These nodes rebuild from each other, without accept-data-loss.
   wipe_disks(find_remote_replicas());
   ASSERT_LT(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
   EXPECT_THAT(get_command_error(0, "check-restore"), testing::HasSubstr("Missing token ranges"));
@@ -185,8 +187,7 @@ TEST_F(TwoReplicaReceiptTest, PendingLossOfAllReplicasInvalidatesARestore) {
   EXPECT_THAT(get_command_error(0, "check-restore"), testing::HasSubstr("Missing token ranges"));
 }
 
-// A known issue: a source that has not verified its disk reports a total loss.
-TEST_F(TwoReplicaReceiptTest, KnownIssueRebuildFromUnverifiedReplicasInvalidatesARestore) {
+TEST_F(TwoReplicaReceiptTest, RebuildBesideUnverifiedReplicasLeavesARestoreComplete) {
   for (const size_t index : {0, 2, 3, 4}) cluster_.get_machine(index).cut_power();
   // Node 1 starts its rebuild while these two wait for each other's verification.
   simulation_.partition_machines(cluster_.get_machine(2), cluster_.get_machine(3));
@@ -197,8 +198,7 @@ TEST_F(TwoReplicaReceiptTest, KnownIssueRebuildFromUnverifiedReplicasInvalidates
   simulation_.heal_network();
   for (const size_t index : cluster_.list_active_nodes()) start_node(index);
   ASSERT_EQ(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
-  const std::string error = get_command_error(0, "check-restore");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "Missing token ranges");
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
 }
 
 }  // namespace

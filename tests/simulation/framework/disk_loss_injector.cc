@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "convergence/recovery/recovery_service.h"
+#include "replication/catch_up/catch_up_service.h"
 #include "server/data_directory.h"
 #include "simulation/framework/disk_clone.h"
 #include "simulation/framework/fault_injector.h"
@@ -23,6 +24,9 @@ constexpr Duration kPollInterval = 10ms;
 constexpr Duration kSuspendingAbsence = 16s;
 constexpr size_t kMinNodeCountForSuspensions = 5;
 constexpr int kLostKeyCount = 8;
+constexpr Duration kCopyTimeout = 5s;
+constexpr Duration kAcceptancePeriod = 3s;
+constexpr std::string_view kDamagedQuorumWaitReason = "too few replicas are intact, because";
 constexpr std::string_view kLostBacklogWaitReason =
     "this disk predates a purge round, has lost the backlog of later writes, and has rows that no "
     "intact replica has";
@@ -103,6 +107,7 @@ Result<> DiskLossInjector::inject_loss(FaultKind kind) {
     corrupt_disk();
     return {};
   }
+  if (random_.draw_bool(0.2)) return roll_back_after_copy();
   if (random_.draw_bool(0.5)) return roll_back_beside_lagging_nodes();
   return roll_back_during_faults();
 }
@@ -273,6 +278,48 @@ Result<> DiskLossInjector::roll_back_beside_lagging_nodes() {
   return {};
 }
 
+// The node gets writes by a pull, which no witness logs, and returns to an image from just before
+// that, as soon as its peers have ended their repair marks.
+Result<> DiskLossInjector::roll_back_after_copy() {
+  if (!can_affect_other_nodes()) return roll_back_during_faults();
+  RETURN_IF_ERROR(faults_.end_all_faults());
+  const std::optional<NodeId> node_id = cluster_.find_node_id(affected_node_);
+  if (!node_id) return {};
+  std::vector<size_t> peers = cluster_.list_active_nodes();
+  std::erase(peers, affected_node_);
+  log_info("node{} misses writes, and its peers drop their backlogs", affected_node_);
+  get_affected_machine().cut_power();
+  faults_.get_cold_keys().start_writes(kLostKeyCount, peers.front());
+  faults_.run_burst({.window = 4 * settings_.get_operation_latency(),
+                     .write_fraction = 1,
+                     .has_wide_batches = settings_.has_fault(FaultKind::large_partition_copy)});
+  simulation_.run_for(settings_.request_timeout);
+  for (const size_t peer : peers) {
+    cluster_.spawn_on_cores(peer, [id = *node_id](server::CoreServices& services) -> Task<> {
+      services.coordinator->get_catch_up().drop_backlog(id);
+      co_return;
+    });
+  }
+  const std::string state_path =
+      server::get_recovery_state_path(std::string(SimulatedCluster::kDataDirectory));
+  const auto read_state = [&] { return get_affected_machine().get_disk().read_file(state_path); };
+  const auto earlier_state = read_state();
+  cluster_.start_node(affected_node_);
+  // Witnesses detect an image that lacks the new boot.
+  if (!simulation_.run_until([&] { return read_state() != earlier_state; }, kCopyTimeout))
+    return {};
+  copy_disk(affected_node_);
+  const auto has_marks = [this](size_t peer) {
+    return cluster_.is_serving(peer) &&
+           cluster_.read_metric(peer, "widecore_catch_up_peers_needing_repair") != 0;
+  };
+  const Duration deadline = simulation_.get_elapsed_time() + kCopyTimeout;
+  do {
+    simulation_.run_for(kPollInterval);
+  } while (std::ranges::any_of(peers, has_marks) && simulation_.get_elapsed_time() < deadline);
+  return roll_back_during_faults();
+}
+
 // Damages all replicas of a range but one, at most. Either the undamaged nodes have every write, or
 // they lack the last burst, which then survives only in the memtables and logs of damaged nodes.
 Result<> DiskLossInjector::damage_several_disks() {
@@ -309,7 +356,32 @@ Result<> DiskLossInjector::damage_several_disks() {
     // A majority of the metadata voters must keep their disks.
     for (const size_t node : damaged_nodes) damage_stopped_node(node, node == affected_node_);
   }
-  return wait_for_rebuilds(damaged_nodes);
+  is_quorum_damaged_ = true;
+  Result<> outcome = wait_for_rebuilds(damaged_nodes);
+  // A later restart may still find the damage of a log.
+  is_quorum_damaged_ = has_corrupted_log_in_concurrent_losses_;
+  return outcome;
+}
+
+// The replicas cannot know that each write has survived, but the history check requires that.
+void DiskLossInjector::accept_damaged_quorums() {
+  const std::vector<size_t> nodes = cluster_.list_active_nodes();
+  const auto is_reachable = [this](size_t node) {
+    return cluster_.is_serving(node) && cluster_.is_up_everywhere(node);
+  };
+  if (!is_quorum_damaged_ || !std::ranges::all_of(nodes, is_reachable)) {
+    next_acceptance_time_ = simulation_.get_elapsed_time() + kAcceptancePeriod;
+  }
+  if (simulation_.get_elapsed_time() < next_acceptance_time_) return;
+  next_acceptance_time_ = simulation_.get_elapsed_time() + kAcceptancePeriod;
+  for (const size_t node : nodes) {
+    convergence::RecoveryService& recovery = *cluster_.get_first_core(node).recovery;
+    if (!recovery.get_status().wait_reason.starts_with(kDamagedQuorumWaitReason)) continue;
+    log_info("the operator runs accept-data-loss on node{}", node);
+    cluster_.get_machine(node).spawn_task([&recovery]() -> Task<> {
+      std::ignore = co_await recovery.accept_data_loss(/*includes_unverified_ranges=*/false);
+    });
+  }
 }
 
 void DiskLossInjector::damage_stopped_node(size_t node, bool may_wipe_disk) {
@@ -395,6 +467,7 @@ Result<> DiskLossInjector::wait_until(std::string_view goal,
       return make_error(ErrorCode::internal, "no {} after {} s", goal, kRecoveryTimeout / 1s);
     }
     simulation_.run_for(kPollInterval);
+    accept_damaged_quorums();
     RETURN_IF_ERROR(faults_.restart_exited_nodes());
   }
   return {};

@@ -59,10 +59,13 @@ class DiskLossInjector {
   Result<> roll_back_during_faults();
   Result<> copy_disk_during_suspension(size_t absent_node);
   Result<> roll_back_beside_lagging_nodes();
+  Result<> roll_back_after_copy();
   Result<> clone_disk();
   Result<> damage_several_disks();
   void damage_stopped_node(size_t node, bool may_wipe_disk);
   Result<> wait_for_rebuilds(const std::vector<size_t>& nodes);
+  // Runs accept-data-loss on the nodes that wait because a quorum is damaged.
+  void accept_damaged_quorums();
   bool has_recovered_data_and_vote(size_t node) const;
   // Restarts the nodes that exit while it waits.
   Result<> wait_until(std::string_view goal, const std::function<bool()>& is_reached);
@@ -83,6 +86,8 @@ class DiskLossInjector {
   Duration last_settle_time_{};
   bool has_corrupted_disk_ = false;
   bool is_clone_running_ = false;
+  bool is_quorum_damaged_ = false;  // During damage_several_disks().
+  Duration next_acceptance_time_{};
   bool may_have_undetected_corruption_ = false;
   // A scrub does not cover the commit log, whose damage a later restart may still report. With an
   // old disk on another node, that is a case for the operator, so no further loss follows.
