@@ -2,9 +2,9 @@
 
 #include "base/logging.h"
 #include "convergence/recovery/layout_change.h"
-#include "replication/catch_up/cursor_file.h"
 #include "runtime/file.h"
 #include "runtime/process.h"
+#include "server/backlog_transfer.h"
 #include "storage/lsm/span_export.h"
 #include "storage/retired_store.h"
 #include "storage/store_paths.h"
@@ -14,10 +14,6 @@ namespace {
 
 using convergence::LayoutChange;
 using convergence::RetiredGeneration;
-using replication::CursorState;
-using replication::get_cursor_path;
-using replication::kAllPeers;
-using replication::load_cursor_state;
 
 // A generation is a directory with the layout file and the stores of one core count.
 constexpr std::string_view kGenerationPrefix = "retired";
@@ -223,20 +219,6 @@ Task<Result<>> finish_retirement(std::string data_directory) {
   co_return co_await rename_durably(generation, get_generation_path(data_directory, id));
 }
 
-// Adds the marks of `added` to the cursor file of a new store, whose cursor stays at the first
-// record.
-Task<Result<>> add_repair_marks(std::string store_directory, CursorState added) {
-  const std::string path = get_cursor_path(store_directory);
-  Result<CursorState> state = co_await load_cursor_state(path);
-  if (!state && state.error().code == ErrorCode::not_found) state = CursorState();
-  if (!state) state = CursorState{.peers_with_dropped_writes = {kAllPeers}};
-  for (const auto list :
-       {&CursorState::peers_with_dropped_writes, &CursorState::peers_with_copied_ranges}) {
-    std::ranges::copy(added.*list, std::back_inserter((*state).*list));
-  }
-  co_return co_await save_cursor_state(path, *state);
-}
-
 // Imports the stores of one generation.
 class GenerationImporter {
  public:
@@ -261,8 +243,20 @@ class GenerationImporter {
         if (!group.empty() && group_bytes > space.available_bytes / 2) break;
         group.push_back(sizes.begin()->first);
       }
-      for (const CoreId core : group) CO_RETURN_IF_ERROR(co_await carry_over_backlog(core));
+      std::map<CoreId, storage::RetiredLogBounds> log_bounds;
+      for (const CoreId core : group) {
+        CO_ASSIGN_OR_RETURN(log_bounds[core], co_await check_log(core));
+      }
       CO_RETURN_IF_ERROR(co_await copy_stores(group));
+      for (const auto& [core, bounds] : log_bounds) {
+        const auto [first_core, last_core] = find_new_cores(core);
+        for (CoreId new_core = first_core; new_core <= last_core; ++new_core) {
+          CO_RETURN_IF_ERROR(co_await run_on_core(new_core, [&] {
+            return carry_over_backlog(data_directory_, get_store_directory(generation_, core),
+                                      bounds, *stores_[new_core]);
+          }));
+        }
+      }
       // From the next step on, the new stores have the only copy of `group`.
       change_.log_positions = co_await get_durable_positions(stores_);
       for (const CoreId core : group) get_listed_stores().erase(core);
@@ -284,9 +278,7 @@ class GenerationImporter {
     return storage::find_overlapping_cores(old_core, core_count_, stores_.size());
   }
 
-  // The new logs get the unflushed records, and replay them to their peers. If a peer may lack
-  // anything else, only a repair can deliver it.
-  Task<Result<>> carry_over_backlog(CoreId old_core) {
+  Task<Result<storage::RetiredLogBounds>> check_log(CoreId old_core) {
     CO_ASSIGN_OR_RETURN(const storage::RetiredLogBounds bounds,
                         co_await inspect_store(data_directory_, generation_, old_core));
     if (const auto required = get_listed_stores().find(old_core);
@@ -294,25 +286,7 @@ class GenerationImporter {
       CO_RETURN_IF_ERROR(
           co_await record_store_loss(data_directory_, generation_, old_core, kShortenedLogReason));
     }
-    const Result<CursorState> old_state =
-        co_await load_cursor_state(get_cursor_path(get_store_directory(generation_, old_core)));
-    CursorState added = old_state.value_or(CursorState{.peers_with_dropped_writes = {kAllPeers}});
-    const storage::LogSequence last_unlogged_sequence =
-        bounds.max_record_size > stores_[get_core_id()]->get_max_record_size()
-            ? bounds.last_sequence
-            : bounds.flushed_sequence;
-    if (added.default_cursor <= last_unlogged_sequence) {
-      added.peers_with_dropped_writes.push_back(kAllPeers);
-    }
-    for (const auto& [peer, cursor] : added.lagging_cursors) {
-      if (cursor <= last_unlogged_sequence) added.peers_with_dropped_writes.push_back(peer);
-    }
-    const auto [first_core, last_core] = find_new_cores(old_core);
-    for (CoreId core = first_core; core <= last_core; ++core) {
-      CO_RETURN_IF_ERROR(
-          co_await add_repair_marks(get_store_directory(data_directory_, core), added));
-    }
-    co_return {};
+    co_return bounds;
   }
 
   // In each pass, an old store is read by one of the new cores that own some of its tokens.

@@ -148,4 +148,34 @@ Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, 
   co_return lost_spans;
 }
 
+Task<Result<bool>> copy_flushed_records(std::string directory, LogSequence first_sequence,
+                                        LogSequence flushed_sequence,
+                                        absl::FunctionRef<bool(const LogRecord&)> should_copy,
+                                        Store& store) {
+  Result<> outcome;
+  uint64_t record_count = 0;
+  bool has_oversized_record = false;
+  const auto copy_batch = [&](const LogBatch& batch) -> Task<> {
+    LogRecordCursor cursor(batch);
+    for (LogRecord record; outcome && cursor.read_next(record);) {
+      co_await yield_if_needed();
+      if (record.sequence < first_sequence || record.sequence > flushed_sequence) continue;
+      ++record_count;
+      if (!store.owns_token(record.mutation.key.token) || !should_copy(record)) continue;
+      if (get_log_record_size(record.mutation, record.origin) > store.get_max_record_size()) {
+        has_oversized_record = true;
+      } else {
+        outcome = co_await copy_record(record, store);
+      }
+    }
+  };
+  // The SSTables have the data of a missing record.
+  const auto ignore_loss = [](std::string /*reason*/) -> Task<Result<>> { co_return {}; };
+  CO_RETURN_IF_ERROR(
+      co_await replay_retired_log(directory, first_sequence - 1, copy_batch, ignore_loss));
+  CO_RETURN_IF_ERROR(outcome);
+  co_await store.wait_for_accepted_writes();
+  co_return !has_oversized_record && record_count == flushed_sequence + 1 - first_sequence;
+}
+
 }  // namespace widecore::storage

@@ -24,4 +24,12 @@ Task<Result<RetiredLogBounds>> inspect_retired_store(std::string directory,
 // Call inspect_retired_store() first. Errors: disk_full, io_error, unsupported_version.
 Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, Store& store);
 
+// Logs the flushed records from `first_sequence` on again in `store`, if it owns their tokens and
+// `should_copy` accepts them. That must refuse any record whose covering tombstone may be purged.
+// Returns false if such a record is missing or too large. Errors: as for import_retired_store().
+Task<Result<bool>> copy_flushed_records(std::string directory, LogSequence first_sequence,
+                                        LogSequence flushed_sequence,
+                                        absl::FunctionRef<bool(const LogRecord&)> should_copy,
+                                        Store& store);
+
 }  // namespace widecore::storage

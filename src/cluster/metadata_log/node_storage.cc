@@ -81,6 +81,10 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
   co_return stored;
 }
 
+Task<Result<MetadataState>> NodeStorage::read_metadata() const {
+  return load_record_file<MetadataState>(kFormat, get_path(kMetadataFile));
+}
+
 std::vector<std::string> NodeStorage::list_paths() const {
   return {get_path(kIdentityFile), get_path(kRaftFile), get_path(kMetadataFile),
           get_path(kPendingChangesFile)};

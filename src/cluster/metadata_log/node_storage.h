@@ -65,6 +65,8 @@ class NodeStorage {
   // A damaged or missing file is rebuilt from the others where possible. Lost Raft state gives a
   // new incarnation. Errors: unsupported_version, and those of the filesystem.
   Task<Result<StoredNodeState>> load_state();
+  // Reads the saved metadata, with its `file_owner`, and changes no file.
+  Task<Result<MetadataState>> read_metadata() const;
   // See read_machine_fingerprint(). load_state() reads it.
   uint64_t get_machine_fingerprint() const { return machine_fingerprint_; }
   std::vector<std::string> list_paths() const;

@@ -158,6 +158,10 @@ Task<Result<PurgeState>> load_state_file(std::string path, FirstWriteTracker& fi
 
 }  // namespace
 
+Task<Result<PurgeState>> read_purge_state(std::string path) {
+  return load_record_file<PurgeState>(kStateFormat, std::move(path));
+}
+
 PurgeService::PurgeService(rpc::RpcService& rpc, cluster::ClockService& clock,
                            std::vector<PurgeCore> cores, PurgeOptions options)
     : rpc_(rpc),

@@ -198,4 +198,8 @@ class PurgeService {
                                                 "Purge rounds that this node led to completion.");
 };
 
+// Reads the file of PurgeOptions::state_path before a PurgeService exists.
+// Errors: not_found, corruption, io_error, unsupported_version.
+Task<Result<PurgeState>> read_purge_state(std::string path);
+
 }  // namespace widecore::convergence

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/clock/clock_gate.h"
 #include "convergence/purge/purge_service.h"
@@ -81,6 +80,18 @@ class RecoveryTest : public RepairFixture {
       start_node(index);
     }
     restart_node(2);
+  }
+
+  // Nodes 0 and 1 are a quorum, so neither can tell whether an acknowledged write is gone.
+  void accept_loss_of_two_damaged_nodes() {
+    EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("a quorum has lost its data"));
+    EXPECT_FALSE(can_serve_key("key"));
+    for (const size_t index : {0, 1}) {
+      // The first one fails, because the other replica is no source before its discard.
+      std::ignore = run_on_node(
+          index, 0, [](CoreServices& node) { return node.recovery->accept_data_loss(); });
+    }
+    simulation_.run_for(5s);
   }
 
   // Restarts node 1, and checks that it has `key` whenever it would answer a read of it.
@@ -533,6 +544,7 @@ TEST_F(RecoveryTest, TwoDamagedReplicasKeepTheirLastWritesAndDropPurgedRows) {
   ASSERT_OK(write_at_quorum(0, "key"));
   write_to_store(1, "deleted", row_);
   restart_with_two_damaged_nodes();
+  accept_loss_of_two_damaged_nodes();
   EXPECT_FALSE(get_status().is_recovering());
   for (const size_t index : {0, 1, 2}) {
     EXPECT_EQ(read_from_store(index, "key"), row_);
@@ -547,6 +559,7 @@ TEST_F(RecoveryTest, DamagedReplicasWithADroppedBacklogProceedIfAnIntactOneHasTh
   machines_[2]->cut_power();
   for (const size_t index : {0, 1}) mark_third_node_for_repair(index, third_node_id);
   restart_with_two_damaged_nodes();
+  accept_loss_of_two_damaged_nodes();
   EXPECT_FALSE(get_status().is_recovering());
   for (const size_t index : {0, 1}) EXPECT_EQ(read_from_store(index, "key"), row_);
 }
@@ -831,7 +844,7 @@ TEST_P(OldDiskBacklogTest, ProceedsIfTheBacklogIsIntact) {
   expect_complete_rebuild();
 }
 
-TEST_P(OldDiskBacklogTest, KnownIssueIntactBacklogCountsAsLostAfterACoreCountChange) {
+TEST_P(OldDiskBacklogTest, ReplaysAFlushedBacklogAfterACoreCountChange) {
   ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->flush_memtables(); }));
   simulation_.run_for(3s);
   machines_[1]->cut_power();
@@ -839,19 +852,9 @@ TEST_P(OldDiskBacklogTest, KnownIssueIntactBacklogCountsAsLostAfterACoreCountCha
   start_node(1);
   resume_rebuild();
   simulation_.run_for(60s);
-  const bool is_recovering = get_status().is_recovering();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovering), "is_recovering");
-  EXPECT_THAT(get_status().wait_reason,
-              testing::ContainsRegex("lost the backlog of later writes.*accept-data-loss"));
-  ASSERT_NE(read_from_store(0, "deleted"), row_);
-
-  ASSERT_OK(
-      run_on_node(1, 0, [](CoreServices& node) { return node.recovery->accept_data_loss(); }));
-  simulation_.run_for(30s);
-  ASSERT_FALSE(get_status().is_recovering());
+  expect_complete_rebuild();
   ASSERT_OK(synchronize_ring(0));
-  const bool has_deleted_row = read_from_store(0, "deleted") == row_;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_deleted_row), "has_deleted_row");
+  for (const size_t index : {0, 1, 2}) EXPECT_NE(read_from_store(index, "deleted"), row_);
 }
 
 TEST_P(OldDiskBacklogTest, ProceedsIfOnlyTheBacklogOfOneReplicaWasDropped) {
