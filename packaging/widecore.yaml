@@ -13,6 +13,7 @@ memory_per_core: 1G
 
 # Equal on all nodes.
 #cluster_name: features
+# Once all seeds of a new cluster run, run `widecore admin found-cluster` on the lowest one.
 #seeds: [10.0.0.1, 10.0.0.2, 10.0.0.3]
 
 # A node saves its cluster's id in /var/lib/widecore-identity/cluster_id, and then never founds or

@@ -29,6 +29,8 @@ publishes the id in a ConfigMap. Only that Job's script was run, not the manifes
 files, settings and messages as at its first start. So either it founds a cluster in both runs, or no
 cluster ever forms. It founds one with a new random id, which the old members ignore.
 
+That default was [replaced](founding-command.md) by a command.
+
 ## The fingerprint
 
 It is a hash of the machine id, the host name and the data directory's path. It is in the admission

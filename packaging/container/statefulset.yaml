@@ -9,14 +9,15 @@
 # A pod gets a new IP address at each start, and is known by its host id:
 # see docs/manual/addresses.md.
 # At its first start it exits, and is restarted, until the names of all seeds resolve or a seed
-# has a cluster.
+# has a cluster. Once all pods run, found the cluster by hand, on the pod with the lowest address:
+#   widecore admin --host ADDRESS --password-file password --allow-plaintext-password found-cluster
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: widecore}
 spec:
   serviceName: widecore
   replicas: 3
-  podManagementPolicy: Parallel  # The cluster forms once all seeds run.
+  podManagementPolicy: Parallel  # found-cluster needs all seeds.
   # Set OnDelete for the upgrade from 0.3.0, whose pods have no preStop hook.
   updateStrategy: {type: RollingUpdate}
   selector:

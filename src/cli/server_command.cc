@@ -67,6 +67,7 @@ Result<int> run_server(const ServerArguments& arguments) {
                fitted.memory_per_core.bytes / 1_MiB);
     }
     server::Node node(configuration);
+    node.enable_founding_guard();
     spawn(server::serve_reload_requests(node, reload_request,
                                         [&] { return load_configuration(arguments); }));
     spawn(server::serve_restart_request(node, restart_request));

@@ -101,6 +101,9 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
   identity_ = stored.identity;
   identity_.cluster_id = stored.metadata->topology->cluster_id;
   identity_.is_founding = false;
+  if (options_.has_hidden_position_file && !is_new_member && !identity_.has_unfenced_predecessor) {
+    identity_.has_unfenced_predecessor = identity_.has_predecessor_data = true;
+  }
   co_await record_move(
       stored.metadata->topology->nodes[local_node_id],
       is_new_member || is_metadata_outdated ? MetadataEpoch() : stored.metadata->epoch);
@@ -111,7 +114,8 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
     member_->failure_detector.announce_metadata(schema, saved_change_count);
     member_->address_tracker.handle_publication();
   });
-  member_->address_tracker.start(is_move ? std::nullopt : identity_.claim_version);
+  member_->address_tracker.start(*identity_.claim_version, /*continues_claim=*/!is_move,
+                                 local_node.machine_fingerprint);
   member_->membership_manager.start();
   // A moved node with data takes part in the log during its fence, which may need a commit.
   CO_RETURN_IF_ERROR(

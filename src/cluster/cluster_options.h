@@ -47,6 +47,11 @@ struct ClusterOptions {
   // Whether the stores have rows. Their table ids belong to some cluster, so a node without
   // metadata then neither founds a cluster nor joins as a new member.
   bool has_stored_data = false;
+  // The node founds a cluster only after StartProgress::permit_founding().
+  bool needs_founding_permission = false;
+  // The position file of the last process may exist where this one cannot invalidate it. The start
+  // then counts as a move.
+  bool has_hidden_position_file = false;
   bool allows_fields_after_recovery = false;  // Skips check_no_lost_field_is_reused().
   // Every start ends the wait for other voters as ClusterService::confirm_disk() does.
   bool assume_no_disk_rollback = false;

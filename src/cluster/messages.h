@@ -200,6 +200,17 @@ struct AddressRequest {
   WIDECORE_FIELDS(epoch, claims, probed_node)
 };
 
+// To a member whose log may have diverged. The response is its greatest claim of `host_id`.
+// Errors: not_found. not_ready: the receiver runs release 0.4.0 or an earlier one.
+struct ClaimQuery {
+  static constexpr rpc::Verb kVerb = make_control_verb(30);
+  using Response = AddressClaim;
+
+  Uuid host_id;
+  uint64_t known_version = 0;
+  WIDECORE_FIELDS(host_id, known_version)
+};
+
 // A claim about one node. Of two entries for a node, the greater wins. Only the node itself
 // increases `version`, so only it can refute a suspicion.
 struct GossipEntry {

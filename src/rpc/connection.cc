@@ -202,7 +202,8 @@ void Connection::dispatch_request(const Frame& frame) {
   const RawHandler& handler = context_.handlers[frame.verb_id];
   if (compared_history_epoch_ != context_.history.epoch) [[unlikely]]
     compare_histories();
-  if (has_history_conflict_) [[unlikely]] {
+  if (has_history_conflict_ && !context_.history_independent_verb_ids.contains(frame.verb_id))
+      [[unlikely]] {
     responder.send_error({ErrorCode::not_ready, "the metadata logs of the nodes have diverged"});
   } else if (!handler) [[unlikely]] {
     responder.send_error({ErrorCode::not_ready,

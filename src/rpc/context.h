@@ -88,6 +88,7 @@ struct Context {
   int foreground_peer_count = 0;  // Those that have a connection.
   Duration read_send_interval{};
   std::array<RawHandler, 256> handlers;
+  std::set<uint8_t> history_independent_verb_ids;
   ConnectionListener connection_listener;
   // Calls Peer::end_backoff() on each lane of an endpoint.
   std::function<void(const Endpoint&)> end_backoff;

@@ -87,6 +87,11 @@ class RpcService {
   // Requests carry `history`, and those with a conflicting one are refused. It must stay empty
   // while a member may have a protocol version below 4.
   void set_log_history(LogHistory history) { context_.history = std::move(history); }
+  // Requests of `verb` are served even if the histories conflict. They must name no node or table
+  // id.
+  void allow_across_diverged_logs(Verb verb) {
+    context_.history_independent_verb_ids.insert(verb.id);
+  }
   void set_history_listener(HistoryListener listener) {
     context_.history_listener = std::move(listener);
   }

@@ -16,6 +16,13 @@ Task<uint64_t> read_machine_fingerprint(std::string directory) {
   co_return compute_hash(location) | 1;
 }
 
+Task<DirectoryIdentity> identify_directory(std::string path) {
+  FileDriver& driver = get_current_core().get_backend().get_file_driver();
+  DirectoryIdentity identity;
+  co_await driver.run_blocking_job(path, [&] { identity = driver.identify_directory(path); });
+  co_return identity;
+}
+
 Task<Result<void*>> map_shared_memory(std::string path, size_t size_bytes) {
   FileDriver& driver = get_current_core().get_backend().get_file_driver();
   SystemResult<void*> memory;

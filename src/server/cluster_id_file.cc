@@ -30,17 +30,12 @@ Task<Result<std::optional<Uuid>>> load_configured_cluster_id(const Configuration
 
 Task<> save_cluster_id(const Configuration& configuration, Uuid cluster_id) {
   const auto configured_id = co_await load_configured_cluster_id(configuration);
-  if (configured_id && configured_id->has_value()) co_return;
-  if (const std::string& path = configuration.cluster_id_file; !path.empty()) {
-    const std::string line = format_uuid(cluster_id) + '\n';
-    const Result<> saved = co_await replace_file(path, line);
-    if (saved) co_return;
-    log_warning("cannot write cluster_id_file: {}", saved.error().message);
+  if (configuration.cluster_id_file.empty() || (configured_id && configured_id->has_value())) {
+    co_return;
   }
-  log_warning(
-      "cluster_id is not set, so the seeds could found a second cluster after the loss of their "
-      "disks; add 'cluster_id: {}' to the configuration of every node",
-      format_uuid(cluster_id));
+  const std::string line = format_uuid(cluster_id) + '\n';
+  const Result<> saved = co_await replace_file(configuration.cluster_id_file, line);
+  if (!saved) log_warning("cannot write cluster_id_file: {}", saved.error().message);
 }
 
 }  // namespace widecore::server

@@ -43,6 +43,7 @@
 #include "server/cql_server.h"
 #include "server/data_directory.h"
 #include "server/event_publisher.h"
+#include "server/founding_guard.h"
 #include "server/http/http_server.h"
 #include "server/legacy_key_mover.h"
 #include "server/missed_timestamps.h"
@@ -373,6 +374,10 @@ Task<Result<>> Node::create_replica_services() {
   cluster::ClusterOptions cluster_options = co_await make_cluster_options(configuration_);
   if (founding_delay_) cluster_options.founding_delay = *founding_delay_;
   if (max_feature_level_) cluster_options.max_feature_level = *max_feature_level_;
+  cluster_options.needs_founding_permission =
+      has_founding_guard_ && !co_await check_founding_is_safe(configuration_);
+  cluster_options.has_hidden_position_file =
+      co_await check_for_hidden_position_file(configuration_);
   cluster_options.has_stored_data = co_await has_stored_data(*this);
   CO_ASSIGN_OR_RETURN(cluster_options.cluster_id,
                       co_await load_configured_cluster_id(configuration_));
@@ -456,6 +461,8 @@ Task<Result<>> Node::join_cluster() {
   CoreServices& services = get_services();
   CO_RETURN_IF_ERROR(services.rpc->start_listening(collect_services(&CoreServices::rpc)));
   CO_RETURN_IF_ERROR(co_await services.cluster->start(collect_services(&CoreServices::cluster)));
+  CO_RETURN_IF_ERROR(co_await record_runtime_directory(configuration_));
+  if (has_founding_guard_) co_await record_membership(configuration_);
   co_await save_cluster_id(configuration_,
                            services.cluster->get_metadata()->get_topology().cluster_id);
   const uint32_t cluster_ignore_msb = services.cluster->get_metadata()->get_ignore_msb();

@@ -84,6 +84,8 @@ class Node {
                 std::optional<uint16_t> max_feature_level = {});
   ~Node();
 
+  // Call before start(). Without it, as in a simulation, empty seeds always found a cluster.
+  void enable_founding_guard() { has_founding_guard_ = true; }
   // Recovers the data, founds or joins the cluster, and completes when the node serves CQL. After
   // an error the process must end.
   Task<Result<>> start();
@@ -132,6 +134,7 @@ class Node {
   Configuration configuration_;
   const std::optional<Duration> founding_delay_;
   const std::optional<uint16_t> max_feature_level_;
+  bool has_founding_guard_ = false;
   NodeState state_ = NodeState::starting;
   std::vector<CoreServices> services_by_core_;
   std::unique_ptr<convergence::RepairScheduler> repair_scheduler_;

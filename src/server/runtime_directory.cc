@@ -14,6 +14,26 @@ namespace {
 // Of the record in the data directory that names the position file of its last process.
 constexpr RecordFormat kPositionPathFormat{"WCPOSITN", 1};
 
+constexpr RecordFormat kLocationFormat{"WCRUNDIR", 1};
+
+struct RuntimeLocation {
+  std::string path;
+  DirectoryIdentity identity;
+  WIDECORE_FIELDS(path, identity)
+
+  bool operator==(const RuntimeLocation&) const = default;
+};
+
+std::string get_location_path(const Configuration& configuration) {
+  return configuration.data_directory + "/runtime_location";
+}
+
+std::string get_position_path(const Configuration& configuration) {
+  return fmt::format("{}/widecore-{}-{}.position", configuration.runtime_directory,
+                     format_ip_address(configuration.get_advertised_address()),
+                     configuration.internode_port);
+}
+
 // The files besides logs and manifests on which an acknowledgement or a vote can depend.
 std::vector<std::string> list_state_paths(const std::string& data_directory) {
   std::vector<std::string> paths =
@@ -49,9 +69,7 @@ Task<Result<>> remove_earlier_file(std::string path, std::string record_path) {
 
 Task<Result<>> open_runtime_directory(const Configuration& configuration) {
   const std::string& data_directory = configuration.data_directory;
-  const std::string path = fmt::format(
-      "{}/widecore-{}-{}.position", configuration.runtime_directory,
-      format_ip_address(configuration.get_advertised_address()), configuration.internode_port);
+  const std::string path = get_position_path(configuration);
   const std::string record_path = data_directory + "/position_path";
   const Result<std::string> earlier_path =
       co_await load_record_file<std::string>(kPositionPathFormat, record_path);
@@ -78,6 +96,35 @@ Task<Result<>> open_runtime_directory(const Configuration& configuration) {
   // A full disk must not prevent the start, but the next one could not find the file.
   log_warning("the next restart counts as a reboot: {}", saved.error().message);
   co_return co_await remove_file(path);
+}
+
+Task<bool> check_for_hidden_position_file(const Configuration& configuration) {
+  // A position file can mislead only a node with an old disk.
+  if (configuration.assume_no_disk_rollback) co_return false;
+  const Result<RuntimeLocation> earlier =
+      co_await load_record_file<RuntimeLocation>(kLocationFormat, get_location_path(configuration));
+  if (!earlier) co_return false;
+  const DirectoryIdentity identity = co_await identify_directory(earlier->path);
+  if (identity == earlier->identity ||
+      identity.kernel_boot_id != earlier->identity.kernel_boot_id) {
+    co_return false;
+  }
+  log_info("{} is not the runtime directory of the last start, so this start counts as a move",
+           earlier->path);
+  co_return true;
+}
+
+Task<Result<>> record_runtime_directory(const Configuration& configuration) {
+  const RuntimeLocation location{configuration.runtime_directory,
+                                 co_await identify_directory(configuration.runtime_directory)};
+  const std::string path = get_location_path(configuration);
+  if (co_await load_record_file<RuntimeLocation>(kLocationFormat, path) == location) co_return {};
+  const Result<> saved = co_await save_record_file(kLocationFormat, path, location);
+  if (saved) co_return {};
+  // A full disk must not prevent the start, but the next one could overlook the position file.
+  log_warning("the next restart counts as a reboot: {}", saved.error().message);
+  const Result<> removed = co_await remove_file(get_position_path(configuration));
+  co_return !removed && removed.error().code == ErrorCode::not_found ? Result<>() : removed;
 }
 
 }  // namespace widecore::server

@@ -12,4 +12,11 @@ namespace widecore::server {
 //         cannot be removed. io_error.
 Task<Result<>> open_runtime_directory(const Configuration& configuration);
 
+// Whether the last start had a runtime directory that may still exist, but is not visible at its
+// path. The position file there would vouch for a copy of the disk from before this start.
+Task<bool> check_for_hidden_position_file(const Configuration& configuration);
+// Call it once the peers have fenced the process of a hidden position file, and before the node
+// verifies its disk. Errors: io_error.
+Task<Result<>> record_runtime_directory(const Configuration& configuration);
+
 }  // namespace widecore::server

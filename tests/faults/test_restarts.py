@@ -28,6 +28,7 @@ from harness.cluster import (
     run_widecore,
     wait_until,
 )
+from harness.known_issues import assert_promise, expect_failure
 
 ScenarioFactory = Callable[[int], Scenario]
 
@@ -268,7 +269,14 @@ def test_old_disk_waits_beside_a_replica_that_was_cut_off(
     scenario.check_final_state()
 
 
-@pytest.mark.parametrize("change", ["address", "runtime_directory", "machine"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        "address",
+        "runtime_directory",
+        pytest.param("machine", marks=expect_failure("the old machine keeps its position file")),
+    ],
+)
 def test_return_to_the_location_before_a_confirmed_move(scenario: Scenario, change: str) -> None:
     """The node returns with the disk that it had there, and the only other holder is down."""
     holder, original, lagging = scenario.nodes
@@ -310,7 +318,39 @@ def test_return_to_the_location_before_a_confirmed_move(scenario: Scenario, chan
     if change == "machine":
         # This violates what confirm-disks has stated, and looks like a crash of all processes.
         wait_until_all_users_are_read(scenario, lagging)
-        assert {each.promise for each in find_violations(scenario.history)} >= {Promise.FRESH_READS}
+        promises = {each.promise for each in find_violations(scenario.history)}
+        assert_promise(Promise.FRESH_READS not in promises, "QUORUM reads miss acknowledged writes")
     else:
         wait_until_status_names_confirmation([original], holder)
         assert scenario.read_all_at_quorum(lagging) == 0
+
+
+def test_start_beside_a_hidden_position_file_waits_for_all_neighbors(scenario: Scenario) -> None:
+    """The path of the runtime directory names another one, as in another mount namespace."""
+    holder, node, lagging = scenario.nodes
+    link = node.directory / "hidden"
+    for name in ("first", "second"):
+        (node.directory / "run" / name).mkdir()
+    link.symlink_to(node.directory / "run" / "first")
+    kill_nodes([node])
+    scenario.cluster.start_node(node, f"--set=runtime_directory={link}")
+    with scenario.workload:
+        scenario.wait_for_progress()
+    kill_nodes([lagging, node])
+
+    link.unlink()
+    link.symlink_to(node.directory / "run" / "second")
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(scenario.cluster.start_node, node)
+        wait_until(
+            lambda: (
+                start.done() or "could form a quorum" in try_admin_command(node, "status").stdout
+            ),
+            "the node waits for the fence",
+        )
+        assert not start.done(), "the first position file stays valid for the lagging node"
+        scenario.cluster.start_node(lagging)
+        start.result()
+    with scenario.workload:
+        scenario.wait_for_progress([holder, node])
+    scenario.check_final_state()

@@ -2,9 +2,60 @@
 
 import shutil
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
-from harness.cluster import BINARY, REPOSITORY_ROOT, ClusterOptions, run_cluster, run_widecore
+from harness.cluster import (
+    BINARY,
+    REPOSITORY_ROOT,
+    ClusterOptions,
+    LocalCluster,
+    Node,
+    reserve_slot,
+    run_cluster,
+    run_widecore,
+    wait_until,
+)
+
+
+@contextmanager
+def run_default_server(node: Node, *flags: str) -> Iterator[None]:
+    node.directory.mkdir(exist_ok=True)
+    command = [str(BINARY), "server", f"--listen-address={node.address}", "--cores=1"]
+    command += ["--memory-per-core=128M", "--idle-poll-us=0"]
+    command += [f"--data-directory={node.data_directory}", *flags]
+    with (
+        (node.directory / "widecore.log").open("w") as log,
+        subprocess.Popen(command, stderr=log) as process,
+    ):
+        try:
+            yield
+        finally:
+            process.kill()
+    shutil.rmtree(node.data_directory)
+
+
+def wait_for_log(node: Node, text: str) -> None:
+    wait_until(lambda: text in node.read_log(), f"the log has {text!r}")
+
+
+def test_emptied_seed_with_default_settings_founds_a_cluster_only_on_command(
+    tmp_path: Path,
+) -> None:
+    with reserve_slot() as slot:
+        node = LocalCluster(tmp_path, slot, ClusterOptions(node_count=1)).nodes[0]
+        runtime_flag = f"--runtime-directory={tmp_path / 'missing'}"
+        with run_default_server(node, runtime_flag):
+            wait_for_log(node, "serving CQL")
+            cluster_id = node.run_admin_command("status")["cluster_id"]
+            result = run_widecore("admin", "--host", node.address, "found-cluster", check=False)
+            assert f"is a member of cluster {cluster_id}" in result.stderr
+        with run_default_server(node, runtime_flag):
+            wait_for_log(node, "run the admin command found-cluster")
+            assert "founding cluster" not in node.read_log()
+            assert node.run_admin_command("found-cluster")["cluster_id"] != cluster_id
+            wait_for_log(node, "serving CQL")
 
 
 def test_emptied_seed_founds_no_second_cluster(tmp_path: Path) -> None:
@@ -13,7 +64,6 @@ def test_emptied_seed_founds_no_second_cluster(tmp_path: Path) -> None:
         cluster_id = seed.run_admin_command("status")["cluster_id"]
         for node in (seed, cluster.add_node()):
             assert (node.directory / "cluster_id").read_text() == f"{cluster_id}\n"
-            assert "cluster_id is not set" not in node.read_log()
         cluster.run_cluster_command("stop")
         shutil.rmtree(seed.data_directory)
         flags = ["--directory", tmp_path, "--node=1", "--timeout=5"]
@@ -26,12 +76,11 @@ def test_emptied_seed_founds_no_second_cluster(tmp_path: Path) -> None:
         assert seed.run_admin_command("status")["cluster_id"] != cluster_id
 
 
-def test_node_warns_without_a_cluster_id_and_refuses_a_wrong_one(tmp_path: Path) -> None:
+def test_node_refuses_a_wrong_cluster_id(tmp_path: Path) -> None:
     options = ClusterOptions(node_count=1, cores_per_node=1, settings={"cluster_id_file": ""})
     with run_cluster(tmp_path, options) as cluster:
         node = cluster.nodes[0]
         cluster_id = node.run_admin_command("status")["cluster_id"]
-        assert f"add 'cluster_id: {cluster_id}'" in node.read_log()
         node.kill_process()
         for contents, expected_error in (
             ("not an id", "holds no UUID"),

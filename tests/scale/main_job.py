@@ -27,7 +27,14 @@ from pathlib import Path
 from typing import Any
 
 from scale import sampler
-from scale.node import HTTP_PORT, SEED_COUNT, SHARD_AWARE_PORT, fetch_metrics, sleep_until
+from scale.node import (
+    HTTP_PORT,
+    SEED_COUNT,
+    SHARD_AWARE_PORT,
+    fetch_metrics,
+    found_cluster,
+    sleep_until,
+)
 
 DATAGRAM_PORT = 9100
 CANDIDATE_WRITE_RATE = 10_000
@@ -122,6 +129,9 @@ class Machine:
             self.start_process("perf", sampler.make_profile_command(self.directory / "perf.data"))
         if self.address:
             self.start_server()
+            found_cluster(
+                self.options.binary, self.address, self.servers, self.options.password_file
+            )
         return self.wait_for_metrics(
             lambda metrics: metrics.get("widecore_nodes_serving") == len(self.servers)
         )

@@ -7,6 +7,7 @@ stop:    kills the node.
 """
 
 import argparse
+import ipaddress
 import json
 import os
 import re
@@ -186,6 +187,7 @@ class ScaleNode:
         self.directory.mkdir(parents=True, exist_ok=True)
         start_time = time.time()
         self.start_server()
+        found_cluster(self.binary, self.address, self.addresses, self.password_file)
         serving_time = self.wait_until_all_serve(start_time + FORMATION_TIMEOUT_S)
         return {"start_time": start_time, "serving_time": serving_time}
 
@@ -219,6 +221,23 @@ class ScaleNode:
             if is_client:
                 result |= client.result()
         return result
+
+
+def found_cluster(
+    binary: Path, address: str, members: list[str], password_file: Path, http_port: int = HTTP_PORT
+) -> None:
+    """Call it after the first start of each member. Only the lowest seed runs the command."""
+    if address != min(members[:SEED_COUNT], key=ipaddress.IPv4Address):
+        return
+    command = [str(binary), "admin", f"--host={address}:{http_port}", "found-cluster"]
+    command += [f"--password-file={password_file}", "--allow-plaintext-password"]
+    deadline = time.time() + FORMATION_TIMEOUT_S
+    # A release without the command founds the cluster by itself.
+    while not fetch_metrics(address, http_port).get("widecore_nodes_serving"):
+        result = subprocess.run(command, capture_output=True, check=False)
+        if result.returncode == 0 or time.time() > deadline:
+            return
+        time.sleep(0.2)
 
 
 def fetch_metrics(address: str, port: int) -> dict[str, float]:

@@ -29,7 +29,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from scale.node import SEED_COUNT, fetch_metrics, sleep_until
+from scale.node import SEED_COUNT, fetch_metrics, found_cluster, sleep_until
 
 FIRST_PORT = 10000
 # Each core has a datagram port, so the ports of a layout end with a range.
@@ -109,6 +109,13 @@ class Machine:
         match self.options.phase, self.is_server:
             case "start", True:
                 self.start_server()
+                found_cluster(
+                    self.options.binary,
+                    self.members[self.rank],
+                    self.members,
+                    self.options.password_file,
+                    self.layout.get_port("http"),
+                )
                 self.wait_for_metric(
                     "widecore_nodes_serving", lambda count: count == len(self.members)
                 )

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kSeedPeriod = 1s;
 constexpr Duration kSeedConnectionPeriod = 100ms;
+// A claim version tells on which machine it was made, without a commit to the metadata log.
+constexpr uint64_t kMachineTagCount = 65536;
 // Only the fence tells the peers that the position file of the earlier process is outdated.
 constexpr std::string_view kMoveAssertion =
     "the earlier process has stopped and its machine will not start this node again before a "
@@ -20,12 +22,20 @@ constexpr std::string_view kMoveAssertion =
 
 }  // namespace
 
-void AddressTracker::start(std::optional<uint64_t> claim_version) {
-  claim_version_ = claim_version;
-  is_predecessor_vote_fenced_ = claim_version.has_value();
+void AddressTracker::start(uint64_t disk_claim_version, bool continues_claim,
+                           uint64_t machine_fingerprint) {
+  disk_claim_version_ = disk_claim_version;
+  machine_tag_ = (machine_fingerprint >> 1) % kMachineTagCount;  // Its lowest bit is constant.
+  if (continues_claim) claim_version_ = disk_claim_version;
+  is_predecessor_vote_fenced_ = continues_claim;
   handle_publication();
   transport_.register_call_handler<AddressRequest>(
       std::bind_front(&AddressTracker::answer_request, this));
+  transport_.register_call_handler<ClaimQuery>(
+      [this](rpc::Endpoint, ClaimQuery query) -> Task<Result<AddressClaim>> {
+        co_return answer_claim_query(query);
+      });
+  rpc_.allow_across_diverged_logs(ClaimQuery::kVerb);
   rpc_.set_address_conflict_listener(
       [this](const SocketAddress& address) { request_exchange({address}); });
 }
@@ -48,7 +58,7 @@ Task<Result<>> AddressTracker::claim_identity() {
           format_socket_address(get_local_node().address), kMoveAssertion));
       co_await sleep_for(kRetryDelay);
     } else {
-      co_await publish_claim(std::move(probe.peers));
+      co_await attempt_claim(std::move(probe.peers));
     }
   }
   progress_.end_wait();
@@ -82,7 +92,7 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
       if (is_predecessor_vote_fenced_) banned_nodes = co_await list_banned_nodes();
       co_await sleep_for(kRetryDelay);
     } else if (!owns_identity()) {
-      co_await publish_claim(std::move(probe.peers));
+      co_await attempt_claim(std::move(probe.peers));
     } else if (has_claimed) {
       break;
     }
@@ -114,11 +124,34 @@ Task<std::set<NodeId>> AddressTracker::list_missing_replicas(const std::set<Node
   co_return std::set<NodeId>();
 }
 
+// The successor's disk has all later writes, and a claim of this one would lock it out. If the
+// successor ran at this address, or in this directory of this machine, this disk has replaced it.
+bool AddressTracker::is_disk_superseded() const {
+  const NodeInfo& member = get_local_node();
+  return member.address_version > disk_claim_version_ &&
+         member.address != transport_.get_local_address() &&
+         member.address_version % kMachineTagCount != machine_tag_;
+}
+
+Task<> AddressTracker::attempt_claim(std::vector<rpc::Endpoint> peers) {
+  if (progress_.is_takeover_forced() || !is_disk_superseded()) {
+    co_return co_await publish_claim(std::move(peers));
+  }
+  progress_.report_takeover_wait(fmt::format(
+      "this disk is superseded, because host id {} has since run at {} with another one; start "
+      "that "
+      "node, and stop this one; if that disk is lost, start this node with an empty data directory "
+      "and that host_id, or run accept-data-loss on it to keep its outdated rows",
+      format_uuid(get_local_node().host_id), format_socket_address(get_local_node().address)));
+  co_await sleep_for(kRetryDelay);
+}
+
 Task<> AddressTracker::publish_claim(std::vector<rpc::Endpoint> peers) {
   // The wall time usually exceeds the claims that an old disk and these peers have missed.
-  const uint64_t version = std::max<uint64_t>(get_local_node().address_version + 1,
-                                              std::max<int64_t>(0, get_wall_microseconds()));
-  claim_version_ = version;
+  const uint64_t min_version = std::max<uint64_t>(get_local_node().address_version,
+                                                  std::max<int64_t>(0, get_wall_microseconds()));
+  const uint64_t version = (min_version / kMachineTagCount + 1) * kMachineTagCount + machine_tag_;
+  claim_version_ = disk_claim_version_ = version;
   superseded_claim_version_ = get_local_node().address_version;
   co_await replica_.merge_address_claims(
       {{local_node_id_, version, transport_.get_local_address(), options_.client_address}});
@@ -196,9 +229,38 @@ void AddressTracker::request_exchange(const rpc::Endpoint& peer) {
 
 Task<> AddressTracker::run_requested_exchange(rpc::Endpoint peer) {
   co_await yield_now();  // The request may come from within a connection that is closing.
-  static_cast<void>(co_await exchange_claims(peer));
+  const Result<AddressResponse> response = co_await exchange_claims(peer);
+  if (!response && response.error().code == ErrorCode::not_ready) co_await query_own_claim(peer);
   pending_peers_.erase(peer);
   exchange_ended_.notify_all();
+}
+
+// Node ids differ between diverged logs, so such a peer can tell only of the local host id.
+Task<> AddressTracker::query_own_claim(rpc::Endpoint peer) {
+  const ClaimQuery query{get_local_node().host_id, get_local_node().address_version};
+  Result<AddressClaim> claim =
+      co_await transport_.call(peer, query, options_.failure_detector.probe_timeout);
+  if (!claim || claim->version <= get_local_node().address_version) co_return;
+  log_error(
+      "a copy of this node runs at {}, and the metadata log of {} has diverged from the local one; "
+      "keep this data directory, which may have the only copy of some writes",
+      format_socket_address(claim->address), format_socket_address(peer.address));
+  claim->node = local_node_id_;
+  co_await replica_.merge_address_claims({*claim});
+}
+
+Result<AddressClaim> AddressTracker::answer_claim_query(const ClaimQuery& query) const {
+  const NodeInfo* member = replica_.get_topology().find_node_by_host_id(query.host_id);
+  if (member == nullptr) {
+    return make_error(ErrorCode::not_found, "host id {} is no member", format_uuid(query.host_id));
+  }
+  if (member->address_version > query.known_version) {
+    log_error(
+        "an earlier process of host id {} has run with a diverged metadata log, and now stops; the "
+        "writes that it has acknowledged may be only in its data directory",
+        format_uuid(query.host_id));
+  }
+  return member->get_address_claim();
 }
 
 Task<> AddressTracker::wait_for_exchanges() {

@@ -24,8 +24,8 @@ class AddressTracker {
         failure_detector_(failure_detector),
         progress_(progress) {}
 
-  // `claim_version` is that of the claim that this process continues, if there is one.
-  void start(std::optional<uint64_t> claim_version);
+  // `disk_claim_version` is that of the last claim that belongs to the data directory.
+  void start(uint64_t disk_claim_version, bool continues_claim, uint64_t machine_fingerprint);
 
   // Whether the greatest known claim of the local node is that of this process.
   bool owns_identity() const;
@@ -33,7 +33,8 @@ class AddressTracker {
   // Of the claim that the last one of this process has replaced.
   uint64_t get_superseded_claim_version() const { return superseded_claim_version_; }
   // Makes owns_identity() true, and tells the reachable members. If it is false, this waits for
-  // one other member, without a time limit.
+  // one other member, without a time limit. If another disk has superseded the local one, it waits
+  // for StartProgress::force_takeover().
   // Errors: invalid_configuration: another process runs as this node, or a member is too old.
   Task<Result<>> claim_identity();
   // Like claim_identity(), but waits until so many nodes have saved the claim that the earlier
@@ -67,12 +68,17 @@ class AddressTracker {
   std::set<NodeId> list_missing_voters(const std::set<NodeId>& fenced_nodes) const;
   Task<std::set<NodeId>> list_missing_replicas(const std::set<NodeId>& fenced_nodes,
                                                const std::set<NodeId>& banned_nodes);
+  bool is_disk_superseded() const;
+  // Publishes a claim, or else waits briefly if the disk is superseded.
+  Task<> attempt_claim(std::vector<rpc::Endpoint> peers);
   Task<> publish_claim(std::vector<rpc::Endpoint> peers);
   Task<Result<AddressResponse>> exchange_claims(rpc::Endpoint peer,
                                                 std::optional<NodeId> probed_node = {});
   Task<Result<AddressResponse>> answer_request(rpc::Endpoint source, AddressRequest request);
   Task<bool> is_running_elsewhere(NodeId id, SocketAddress address);
   Task<> run_requested_exchange(rpc::Endpoint peer);
+  Task<> query_own_claim(rpc::Endpoint peer);
+  Result<AddressClaim> answer_claim_query(const ClaimQuery& query) const;
   Task<> run_seed_loop();
   Task<> run_seed_connection_loop();
   bool needs_seeds() const;
@@ -88,6 +94,8 @@ class AddressTracker {
   bool is_ownership_enforced_ = false;
   bool is_predecessor_vote_fenced_ = false;
   std::optional<uint64_t> claim_version_;
+  uint64_t disk_claim_version_ = 0;
+  uint64_t machine_tag_ = 0;  // The lowest bits of each claim version of this process.
   uint64_t superseded_claim_version_ = 0;
   std::set<rpc::Endpoint> pending_peers_;
   ConditionVariable exchange_ended_;

@@ -201,7 +201,15 @@ Task<Result<std::optional<MetadataState>>> ClusterFormation::attempt_membership(
         "to found another cluster, run accept-data-loss on this node",
         format_socket_address(*unresponsive_contact)));
   } else if (!founding_time_ || get_monotonic_time() < *founding_time_) {
-    report_wait("no seed is a member, so this node founds a cluster unless a member connects soon");
+    report_wait(options_.needs_founding_permission
+                    ? "no seed is a member, and no member has connected yet"
+                    : "no seed is a member, so this node founds a cluster unless a member connects "
+                      "soon");
+  } else if (options_.needs_founding_permission && !progress_.is_founding_permitted() &&
+             !progress_.is_takeover_forced()) {
+    progress_.report_founding_wait(
+        "no seed has data, and no member has connected; if this is a new cluster, run the admin "
+        "command found-cluster on this node; otherwise wait for a member, or add one to seeds");
   } else {
     CO_RETURN_IF_ERROR(co_await record_cluster_id(generate_uuid(get_random()), true));
   }

@@ -12,7 +12,7 @@ constexpr Duration kLogPeriod = 5s;
 
 void StartProgress::report_wait(std::string reason) {
   reason_ = std::move(reason);
-  is_takeover_wait_ = false;
+  wait_kind_ = WaitKind::other;
   if (!next_log_time_) next_log_time_ = get_monotonic_time() + kFirstLogDelay;
   if (get_monotonic_time() < *next_log_time_) return;
   log_info("{}", reason_);
@@ -21,18 +21,28 @@ void StartProgress::report_wait(std::string reason) {
 
 void StartProgress::report_takeover_wait(std::string reason) {
   report_wait(std::move(reason));
-  is_takeover_wait_ = true;
+  wait_kind_ = WaitKind::takeover;
+}
+
+void StartProgress::report_founding_wait(std::string reason) {
+  report_wait(std::move(reason));
+  wait_kind_ = WaitKind::founding;
 }
 
 void StartProgress::end_wait() {
   reason_.clear();
   next_log_time_.reset();
-  is_takeover_wait_ = false;
+  wait_kind_ = WaitKind::other;
 }
 
 bool StartProgress::force_takeover() {
-  is_takeover_forced_ |= is_takeover_wait_;
-  return is_takeover_wait_;
+  is_takeover_forced_ |= wait_kind_ == WaitKind::takeover;
+  return wait_kind_ == WaitKind::takeover;
+}
+
+bool StartProgress::permit_founding() {
+  is_founding_permitted_ |= wait_kind_ == WaitKind::founding;
+  return wait_kind_ == WaitKind::founding;
 }
 
 }  // namespace widecore::cluster

@@ -11,6 +11,7 @@
 #include "runtime/cross_core.h"
 #include "runtime/datagram_socket.h"
 #include "runtime/file.h"
+#include "runtime/machine.h"
 #include "runtime/socket.h"
 
 // The seam between the portable runtime and its environment. It has two implementations: io_uring
@@ -75,6 +76,7 @@ class FileDriver {
   virtual SystemResult<void*> map_shared_memory(const std::string& path, size_t size_bytes) = 0;
   // Returns text that identifies the machine and `path` on it.
   virtual std::string describe_location(const std::string& path) = 0;
+  virtual DirectoryIdentity identify_directory(const std::string& path) = 0;
 };
 
 // A connected socket that no core receives from yet. Destruction closes it unless it was attached.

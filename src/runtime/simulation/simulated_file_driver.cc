@@ -220,6 +220,11 @@ SystemResult<void*> SimulatedFileDriver::map_shared_memory(const std::string& pa
   return mappings_.emplace_back(memory).get();
 }
 
+// A simulated machine has one mount namespace.
+DirectoryIdentity SimulatedFileDriver::identify_directory(const std::string& /*path*/) {
+  return {};
+}
+
 std::string SimulatedFileDriver::describe_location(const std::string& path) {
   return machine_.machine_id_ + " " + path;
 }

@@ -34,6 +34,7 @@ class SimulatedFileDriver final : public FileDriver {
   SystemResult<DiskSpace> get_disk_space(const std::string& path) override;
   SystemResult<void*> map_shared_memory(const std::string& path, size_t size_bytes) override;
   std::string describe_location(const std::string& path) override;
+  DirectoryIdentity identify_directory(const std::string& path) override;
 
  private:
   class Handle;

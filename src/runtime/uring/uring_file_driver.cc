@@ -300,6 +300,16 @@ SystemResult<void*> UringFileDriver::map_shared_memory(const std::string& path, 
   return std::unexpected(error_number);
 }
 
+DirectoryIdentity UringFileDriver::identify_directory(const std::string& path) {
+  DirectoryIdentity identity;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> identity.kernel_boot_id;
+  if (struct stat status{}; stat(path.c_str(), &status) == 0) {
+    identity.device = status.st_dev;
+    identity.inode = status.st_ino;
+  }
+  return identity;
+}
+
 std::string UringFileDriver::describe_location(const std::string& path) {
   std::string machine_id;  // Most containers have none.
   std::ifstream("/etc/machine-id") >> machine_id;

@@ -37,6 +37,7 @@ class UringFileDriver final : public FileDriver {
   SystemResult<DiskSpace> get_disk_space(const std::string& path) override;
   SystemResult<void*> map_shared_memory(const std::string& path, size_t size_bytes) override;
   std::string describe_location(const std::string& path) override;
+  DirectoryIdentity identify_directory(const std::string& path) override;
 
  private:
   bool is_isolated(std::string_view path) const;

@@ -6,6 +6,7 @@
 
 #include "server/admin/cluster_backup_commands.h"
 #include "server/admin/confirm_disks_command.h"
+#include "server/admin/found_cluster_command.h"
 #include "server/alias_switch.h"
 
 namespace widecore::server {
@@ -16,6 +17,7 @@ std::span<const AdminCommand> get_admin_commands() {
       make_check_ready_command(),
       make_check_safe_to_stop_command(),
       make_drain_command(),
+      make_found_cluster_command(),
       make_confirm_disks_command(),
       make_accept_data_loss_command(),
       make_decommission_command(),

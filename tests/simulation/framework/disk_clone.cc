@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kExitTimeout = 30s;
 constexpr Duration kVerificationTimeout = 120s;
+constexpr Duration kSupersededWaitDuration = 5s;
 constexpr Duration kMaxStep = 2s;
 
 class DiskClone {
@@ -35,10 +36,22 @@ class DiskClone {
     if (random_.draw_bool(0.7)) return {};
     log_info("the copy of node{} stops, and the original returns", node_);
     copy.cut_power();
-    return start_as_member(original, copy);
+    return start_superseded_disk(original, copy);
   }
 
  private:
+  // It becomes the member again only at the operator's command.
+  Result<> start_superseded_disk(SimulatedMachine& original, const SimulatedMachine& copy) {
+    cluster_.replace_machine(node_, original);
+    cluster_.start_node(node_);
+    const auto is_verified = [this] { return cluster_.is_verified(node_); };
+    if (send_requests_until(copy, kSupersededWaitDuration, is_verified)) {
+      return make_error(ErrorCode::internal, "the superseded disk of node{} serves", node_);
+    }
+    cluster_.force_takeover(node_);
+    return wait_for_verification(copy);
+  }
+
   MonotonicTime get_time() const { return kSimulationStartTime + simulation_.get_elapsed_time(); }
 
   // A node that is being removed, or that stops for a damaged disk, gives no verdict.
@@ -147,6 +160,10 @@ class DiskClone {
   Result<> start_as_member(SimulatedMachine& machine, const SimulatedMachine& other_copy) {
     cluster_.replace_machine(node_, machine);
     cluster_.start_node(node_);
+    return wait_for_verification(other_copy);
+  }
+
+  Result<> wait_for_verification(const SimulatedMachine& other_copy) {
     Result<> restarted;
     if (send_requests_until(other_copy, kVerificationTimeout, [&] {
           restarted = faults_.restart_exited_nodes();

@@ -205,10 +205,13 @@ void SimulatedCluster::force_takeovers_beside_stopped_nodes() {
     return !get_machine(index).is_running() && !is_non_member(index);
   };
   if (std::ranges::none_of(std::views::iota(size_t{0}, members_.size()), is_stopped_member)) return;
-  for (const Member& member : members_) {
-    if (member.machine->is_running() && member.node != nullptr && member.first_core->cluster) {
-      member.first_core->cluster->get_start_progress().force_takeover();
-    }
+  for (size_t index = 0; index < members_.size(); ++index) force_takeover(index);
+}
+
+void SimulatedCluster::force_takeover(size_t index) {
+  const Member& member = members_[index];
+  if (member.machine->is_running() && member.node != nullptr && member.first_core->cluster) {
+    member.first_core->cluster->get_start_progress().force_takeover();
   }
 }
 

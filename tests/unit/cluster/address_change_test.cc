@@ -122,6 +122,46 @@ TEST_F(AddressChangeTest, IsolatedCopyDoesNotDisplaceTheOriginal) {
   EXPECT_TRUE(node.is_serving());
 }
 
+class ReplacedMachineTest : public AddressChangeTest {
+ protected:
+  // The successor has an empty disk, and is down when the replaced machine starts.
+  void SetUp() override {
+    AddressChangeTest::SetUp();
+    successor = &cluster.add_node();
+    node.options.host_id = successor->options.host_id =
+        node.get_metadata().get_local_node().host_id;
+    node.machine->cut_power();
+    cluster.simulation.run_for(5s);
+    MetadataCluster::start_node(*successor);
+    ASSERT_OK(cluster.wait_for_start(*successor));
+    cluster.simulation.run_for(5s);
+    successor->machine->cut_power();
+    for (int start = 0; start < 2; ++start) {
+      MetadataCluster::start_node(node);
+      cluster.simulation.run_for(20s);
+    }
+    ASSERT_FALSE(node.start_result);
+    EXPECT_THAT(node.services[0]->get_start_progress().get_wait_reason(),
+                testing::HasSubstr("this disk is superseded"));
+  }
+
+  TestNode* successor = nullptr;
+};
+
+TEST_F(ReplacedMachineTest, DoesNotLockOutItsSuccessor) {
+  cluster.confirm_disk(node);
+  cluster.simulation.run_for(5s);
+  MetadataCluster::start_node(*successor);
+  ASSERT_OK(cluster.wait_for_start(*successor));
+  EXPECT_EQ(get_error_code(cluster.wait_for_start(node)), ErrorCode::invalid_configuration);
+  EXPECT_TRUE(successor->is_serving());
+}
+
+TEST_F(ReplacedMachineTest, BecomesTheMemberOnCommand) {
+  ASSERT_TRUE(node.services[0]->get_start_progress().force_takeover());
+  EXPECT_OK(cluster.wait_for_start(node));
+}
+
 TEST_F(AddressChangeTest, CopyWaitsForAPeerThatFormsAQuorumWithTheOriginal) {
   TestNode& copy = cluster.add_node();
   copy.machine->get_disk().restore_snapshot(node.machine->get_disk().take_snapshot());

@@ -72,7 +72,7 @@ TEST_F(IdentityTest, UnreachableEmptySeedWithAClusterIdWaitsAndRejoins) {
 }
 
 // The seed has the same input as at its first start.
-TEST_F(IdentityTest, UnreachableEmptySeedWithoutAClusterIdFoundsASeparateCluster) {
+TEST_F(IdentityTest, UnreachableEmptySeedWithPermissionFoundsASeparateCluster) {
   wipe_node(nodes[0]);
   cluster.simulation.isolate_machine(*nodes[0].machine);
   ASSERT_OK(start_node(nodes[0]));

@@ -340,6 +340,16 @@ TEST_F(EmptySoleSeedTest, NewClusterWithOtherHostIdsDoesNotJoinTheOldOne) {
   EXPECT_EQ(cluster.nodes[1].get_metadata().get_nodes().size(), 3);
 }
 
+TEST_F(EmptySoleSeedTest, IsolatedSeedWaitsForAMember) {
+  seed_node.options.host_id = old_host_id;
+  seed_node.options.needs_founding_permission = true;
+  cluster.simulation.isolate_machine(*seed_node.machine);
+  ASSERT_NO_FATAL_FAILURE(expect_start_to_wait(cluster, seed_node, "found-cluster"));
+  cluster.simulation.heal_network();
+  ASSERT_OK(cluster.wait_for_start(seed_node));
+  EXPECT_EQ(seed_node.get_metadata().get_nodes().size(), 3);
+}
+
 TEST_F(EmptySoleSeedTest, ReplacementFoundsNoCluster) {
   seed_node.options.replaced_host_id = old_host_id;
   cluster.simulation.isolate_machine(*seed_node.machine);
@@ -393,8 +403,8 @@ TEST(TakeoverTest, NodeWithForeignDataOrAnotherShardingIsNotAdmitted) {
   EXPECT_EQ(cluster.nodes[0].get_metadata().get_nodes().size(), 1);
 }
 
-// Known issues: the nodes that start have the same input as in a run in which they must serve.
-TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
+// The copies have the same input as two nodes that have moved, which must serve.
+TEST(IndistinguishableStartTest, SecondQuorumOfTwoCopiesEndsWithThePartition) {
   MetadataCluster cluster(1, 3);
   std::deque<TestNode>& nodes = cluster.nodes;
   start_with_table(cluster, 3);
@@ -411,13 +421,21 @@ TEST(IndistinguishableStartTest, CopiesOfTwoUnreachableNodesFormASecondQuorum) {
   cluster.simulation.run_for(20s);
   ASSERT_OK(cluster.change_schema(nodes[1], make_keyspace("first")));
   ASSERT_OK(cluster.change_schema(nodes[0], make_keyspace("second")));
-  // The two logs are never merged.
+  // Otherwise the healing delivers requests from before the divergence, which carry the claims.
+  for (const size_t index : {1, 2}) {
+    for (const size_t other : {0, 3, 4}) {
+      cluster.simulation.reset_connections(*nodes[index].machine, *nodes[other].machine);
+    }
+  }
+  // The two logs are never merged, and the originals stop when they learn of their copies.
   cluster.simulation.heal_network();
   cluster.simulation.run_for(30s);
   for (const size_t index : {1, 2}) {
-    if (!nodes[index].machine->is_running()) continue;  // It has learned of its copy.
-    EXPECT_EQ(nodes[index].get_metadata().get_schema().find_keyspace("second"), nullptr);
+    EXPECT_EQ(nodes[index].machine->get_exit_status(), EXIT_FAILURE);
+    MetadataCluster::start_node(nodes[index]);
   }
+  cluster.simulation.run_for(30s);
+  for (const size_t index : {1, 2}) EXPECT_FALSE(nodes[index].is_serving());
   for (const size_t index : {0, 3, 4}) {
     ASSERT_TRUE(nodes[index].is_serving());
     EXPECT_EQ(nodes[index].get_metadata().get_schema().find_keyspace("first"), nullptr);
