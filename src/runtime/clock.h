@@ -25,6 +25,8 @@ MonotonicTime get_monotonic_time();
 MonotonicTime get_cached_time();
 // About 25 ns.
 WallTime get_wall_time();
+// How far adjustments of the clock's rate, as by NTP, have advanced the monotonic clock.
+Duration get_clock_slew();
 
 Random& get_random();
 

@@ -91,6 +91,8 @@ class SimulatedMachine {
   }
   // Offsets get_wall_time() on this machine.
   void set_clock_skew(Duration skew) { clock_skew_ = skew; }
+  // Sets get_clock_slew() on this machine. It moves no clock.
+  void set_clock_slew(Duration slew) { clock_slew_ = slew; }
 
   // Spawns `task` on `core` of the running process. A crash abandons it.
   void spawn_task(std::function<Task<>()> task, CoreId core = 0);
@@ -110,6 +112,7 @@ class SimulatedMachine {
   SimulatedProcess* process_ = nullptr;
   std::optional<int> exit_status_;
   Duration clock_skew_{};
+  Duration clock_slew_{};
 };
 
 // One-way latency is uniform between the bounds. With `spike_probability`, a segment takes up to

@@ -41,6 +41,16 @@ void ClockEstimator::merge_purge_time(PurgeTime time) {
   purge_time_ = are_proposals ? std::min(local_time, time) : std::max(local_time, time);
 }
 
+// The allowance keeps the corrections of a healthy clock from accumulating as a lag.
+bool ClockEstimator::discount_slew(Duration slew, Duration elapsed) {
+  constexpr int kOscillatorErrorDivisor = 2000;  // 500 ppm, the most that the kernel corrects.
+  const Duration allowance = slew_allowance_ + elapsed / kOscillatorErrorDivisor - slew;
+  slew_allowance_ = std::clamp(allowance, Duration::zero(), kMaxPurgeTimeLead);
+  if (allowance >= Duration::zero() || !purge_time_) return false;
+  purge_time_->offset += allowance;
+  return true;
+}
+
 void ClockEstimator::set_purge_offset(Duration offset) {
   purge_time_ = PurgeTime{purge_time_.value_or(PurgeTime()).generation + 1, offset};
 }

@@ -47,6 +47,10 @@ class ClockEstimator {
   void record_sample(NodeId peer, const ClockSample& sample);
   // Merges a saved purge time, or a proposal for the first one.
   void merge_purge_time(PurgeTime time);
+  // `slew` is the gain of the monotonic clock over the oscillator, `elapsed` after the last call.
+  // Lowers the purge time by what the oscillator's error cannot explain, and returns whether it
+  // has.
+  bool discount_slew(Duration slew, Duration elapsed);
   // Starts a new generation at `offset`.
   void set_purge_offset(Duration offset);
   // Ends the status `unverified` without evidence.
@@ -93,6 +97,7 @@ class ClockEstimator {
   bool has_been_verified_ = false;
   std::optional<Duration> agreed_offset_;  // Of the last majority without a tie.
   std::optional<PurgeTime> purge_time_;
+  Duration slew_allowance_ = kMaxPurgeTimeLead;
   ClockEstimate estimate_;
 };
 

@@ -112,6 +112,7 @@ Task<Result<>> ClockService::load_state() {
   rpc_.register_call_handler<ClockRequest>(
       [this](rpc::Endpoint /*source*/, ClockRequest request) -> Task<Result<ClockReading>> {
         if (request.announces_change || has_uncompared_step()) request_comparison();
+        discount_slew();
         co_return make_reading();
       });
   co_return {};
@@ -302,6 +303,7 @@ Task<> ClockService::run_comparison_loop() {
       spawn(try_save_state());
     }
     co_await comparison_requested_.wait_for(kStepCheckInterval);
+    if (discount_slew()) co_await publish_estimate();
     is_due = get_monotonic_time() >= due_time;
     if (is_due || comparison_requested_.is_set() || needs_comparison()) co_await compare_clocks();
     if (is_due) due_time = get_monotonic_time() + interval;
@@ -354,6 +356,13 @@ Task<std::optional<ClockSample>> ClockService::measure_peer(NodeId peer, bool an
   // The response may have waited through a pause of this process.
   if (!reading || get_monotonic_time() > deadline) co_return std::nullopt;
   co_return make_sample(*reading);
+}
+
+bool ClockService::discount_slew() {
+  const Duration slew = get_clock_slew();
+  const MonotonicTime now = get_monotonic_time();
+  return estimator_.discount_slew(slew - std::exchange(slew_, slew),
+                                  now - std::exchange(slew_time_, now));
 }
 
 // The purge time of the last round. That round is irreversible, so a lower time would protect

@@ -85,6 +85,8 @@ class ClockService {
   Task<> measure_peers(bool announces_change = false);
   Task<std::optional<ClockSample>> measure_peer(NodeId peer, bool announces_change);
 
+  // Returns whether it has lowered the purge time.
+  bool discount_slew();
   Duration get_min_purge_offset() const;
   Task<> report_purge_time();
   Task<> publish_estimate();
@@ -99,6 +101,9 @@ class ClockService {
   std::function<Task<>(Duration offset)> purge_time_listener_;
   ClockEstimator estimator_{margin_};
   uint64_t estimate_version_ = 0;
+  // At the last discount_slew().
+  Duration slew_ = get_clock_slew();
+  MonotonicTime slew_time_ = get_monotonic_time();
 
   // The wall clock's offset at the start of the last finished comparison.
   Duration compared_offset_{};

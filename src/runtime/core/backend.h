@@ -140,6 +140,7 @@ class Backend {
 
   virtual MonotonicTime read_clock() = 0;
   virtual WallTime read_wall_clock() = 0;
+  virtual Duration read_clock_slew() = 0;
   // With `is_preemptible`, pending I/O completions end the slice before `deadline`.
   virtual bool is_slice_expired(MonotonicTime deadline, bool is_preemptible) = 0;
   // Called when code that does not run on this core has given it work.

@@ -34,6 +34,8 @@ MonotonicTime SimulatedBackend::read_clock() {
   return events_.get_time();
 }
 
+Duration SimulatedBackend::read_clock_slew() { return machine_.clock_slew_; }
+
 WallTime SimulatedBackend::read_wall_clock() {
   return kSimulationWallStartTime +
          std::chrono::floor<std::chrono::microseconds>(events_.get_time() - kSimulationStartTime +

@@ -20,6 +20,7 @@ class SimulatedBackend final : public Backend {
 
   MonotonicTime read_clock() override;
   WallTime read_wall_clock() override;
+  Duration read_clock_slew() override;
   bool is_slice_expired(MonotonicTime deadline, bool is_preemptible) override;
   void handle_external_wakeup() override;
   void send_to_core(CoreId destination, ReadyTask task) override;

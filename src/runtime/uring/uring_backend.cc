@@ -212,6 +212,17 @@ void UringBackend::wait_for_events() {
   mean_wait_ += (std::min(now - start, 20 * kMaxPolledMeanWait) - mean_wait_) / 8;
 }
 
+Duration UringBackend::read_clock_slew() {
+  const auto measure_slew = [] {
+    const MonotonicTime time = std::chrono::steady_clock::now();
+    timespec raw_time{};
+    clock_gettime(CLOCK_MONOTONIC_RAW, &raw_time);
+    return time.time_since_epoch() - (raw_time.tv_sec * 1s + Duration(raw_time.tv_nsec));
+  };
+  // A pause of the process between two readings lowers their difference.
+  return std::max(measure_slew(), measure_slew());
+}
+
 WallTime UringBackend::read_wall_clock() {
   const MonotonicTime now = read_clock();
   if (now - wall_clock_sample_time_ >= kWallClockSampleInterval) {

@@ -71,6 +71,7 @@ class UringBackend final : public Backend {
 
   MonotonicTime read_clock() override { return clock_.read_time(); }
   WallTime read_wall_clock() override;
+  Duration read_clock_slew() override;
   bool is_slice_expired(MonotonicTime deadline, bool is_preemptible) override;
   void handle_external_wakeup() override;
   void send_to_core(CoreId destination, ReadyTask task) override;

@@ -117,6 +117,32 @@ TEST_F(ClockStepTest, RoundDuringAForwardStepOfAllClocksLosesNothingAndRefusesNo
   update_row(0, "later");
 }
 
+// The simulated time is that of the slewed clocks, so the value has 5 minutes left in real time.
+TEST_F(ClockStepTest, RoundAfterASlewOfAllClocksLosesNothing) {
+  update_row(0, "live", "USING TTL 1200");
+  for (Duration slew = 5s; slew <= 15min; slew += 5s) {
+    simulation.run_for(10s);
+    for (size_t node = 0; node < kNodeCount; ++node) cluster.get_machine(node).set_clock_slew(slew);
+  }
+  simulation.run_for(2s);
+  ASSERT_OK(run_round("a"));
+  compact_all_nodes();
+  set_all_clock_errors(-15min);
+  EXPECT_THAT(select_values("a"), ElementsAre("live"));
+  update_row(0, "later");
+}
+
+TEST_F(ClockStepTest, CorrectionsOfAnOscillatorDelayNoPurge) {
+  const double initial_lag = cluster.read_metric(0, "widecore_purge_time_lag_seconds");
+  for (int step = 0; step < 100; ++step) {
+    simulation.run_for(2s);
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      cluster.get_machine(node).set_clock_slew(step * 1ms + step % 2 * 500ms);
+    }
+  }
+  EXPECT_EQ(cluster.read_metric(0, "widecore_purge_time_lag_seconds"), initial_lag);
+}
+
 TEST_F(ClockStepTest, ForwardStepKeepsTheSnapshotOfADroppedTable) {
   update_row(0, "x");
   write_to_all("DROP TABLE t");
