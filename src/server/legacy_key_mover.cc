@@ -1,13 +1,14 @@
 #include "server/legacy_key_mover.h"
 
-#include "backup/partition_converter.h"
+#include "backup/partition_restorer.h"
 #include "backup/table_selection.h"
 #include "cluster/cluster_service.h"
 #include "model/features.h"
 #include "model/merge.h"
+#include "model/omitted_cells.h"
 #include "model/partition_writer.h"
 #include "replication/coordinator.h"
-#include "replication/messages/repair_mutation.h"
+#include "replication/messages/read_view.h"
 #include "runtime/unix_time.h"
 #include "server/node.h"
 
@@ -16,14 +17,17 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kRequestTimeout = 10s;
+// A view ends at the deadline of its first read, so this bounds the size of a partition.
+constexpr Duration kViewTimeout = 30min;
 
-// Reads and writes one definition of a table at ALL. Replicas refuse the requests once the table
+// Reads and writes one definition of a table at ALL. Replicas refuse the reads once the table
 // has other columns or another stage, so a delayed copy cannot read the final tombstones.
 class TableClient {
  public:
   // `table` must be that of the present metadata.
-  TableClient(CoreServices& services, const TableSchema& table)
-      : coordinator_(*services.coordinator),
+  TableClient(CoreServices& services, backup::BackupContext& context, const TableSchema& table)
+      : context_(context),
+        coordinator_(*services.coordinator),
         table_(table),
         replica_map_(services.cluster->get_metadata()->find_replica_map(table.keyspace)),
         schema_epoch_(services.cluster->get_metadata()->get_epoch()) {}
@@ -43,47 +47,60 @@ class TableClient {
         const backup::PartitionConverter converter,
         backup::PartitionConverter::create(Schema(), table_, table_, /*is_same_table=*/true,
                                            /*skips_missing_columns=*/false));
-    ByteBuffer ranges;
-    while (true) {
-      const ReadCommand command{.key = make_key(source_key),
-                                .slice = {.ranges = ranges},
-                                .now = get_wall_seconds(),
-                                .bypass_cache = true};
-      CO_ASSIGN_OR_RETURN(const ReadResult result,
-                          co_await coordinator_.read(*replica_map_, command, make_options()));
-      for (const ByteBuffer& part :
-           replication::split_partition(result.partition, kDefaultByteLimit)) {
-        CO_RETURN_IF_ERROR(co_await write_partition(
-            target_key, converter.convert_partition(part, get_wall_seconds(), /*min_expiry=*/0)));
-      }
-      ranges.clear();
-      if (!result.has_more || !intersect_ranges({}, {.start = result.resume_position}, ranges)) {
-        co_return Result<>();
-      }
-    }
+    backup::PartitionRestorer restorer(context_, /*min_expiry=*/0);
+    restorer.begin_partition(table_, converter, std::string(target_key));
+    replication::ReadView view;
+    Result<> status = co_await read_parts(make_key(source_key), view, restorer);
+    coordinator_.close_view(compute_token(source_key), view);
+    if (status) status = co_await restorer.finish_partition();
+    const Result<> write_status = co_await restorer.wait_for_writes();
+    co_return status ? write_status : status;
   }
 
   Task<Result<>> delete_partition(Bytes key) {
     ByteBuffer partition;
     append_header(partition, {Tombstone{kRetiredKeyTimestamp, get_wall_seconds()}});
-    return write_partition(key, std::move(partition));
+    co_return co_await coordinator_.write(*replica_map_, {make_key(key), partition},
+                                          make_options());
   }
 
  private:
   PartitionKey make_key(Bytes key) const { return {table_.table_id, compute_token(key), key}; }
 
-  replication::RequestOptions make_options() const {
+  replication::RequestOptions make_options(Duration timeout = kRequestTimeout) const {
     return {.consistency = ConsistencyLevel::all,
-            .deadline = get_monotonic_time() + kRequestTimeout,
+            .deadline = get_monotonic_time() + timeout,
             .creation_time = get_wall_seconds(),
             .schema_epoch = schema_epoch_};
   }
 
-  Task<Result<>> write_partition(Bytes key, ByteBuffer partition) {
-    co_return co_await coordinator_.write(*replica_map_, {make_key(key), partition},
-                                          make_options());
+  Task<Result<>> read_parts(PartitionKey key, replication::ReadView& view,
+                            backup::PartitionRestorer& restorer) {
+    replication::RequestOptions options = make_options(kViewTimeout);
+    options.view = &view;
+    ReadCommand command{.key = key, .now = get_wall_seconds(), .bypass_cache = true};
+    ByteBuffer unread_ranges;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(ReadResult result,
+                          co_await coordinator_.read(*replica_map_, command, options));
+      if (view.is_lost)
+        co_return make_error(ErrorCode::timeout, "the view of the partition at token {} was lost",
+                             key.token);
+      if (has_placeholders(result.partition)) {
+        co_return make_error(ErrorCode::invalid_argument,
+                             "the partition with token {} has a row of more than {} bytes, which "
+                             "cannot be copied; make the row smaller",
+                             key.token, kMaxResultBytes);
+      }
+      CO_RETURN_IF_ERROR(co_await restorer.add_part(std::move(result.partition)));
+      if (!result.has_more) co_return Result<>();
+      unread_ranges.clear();
+      append_range(unread_ranges, {.start = result.resume_position});
+      command.slice.ranges = unread_ranges;
+    }
   }
 
+  backup::BackupContext& context_;
   replication::Coordinator& coordinator_;
   const TableSchema& table_;
   const std::shared_ptr<const ReplicaMap> replica_map_;
@@ -105,7 +122,8 @@ bool is_first_ring_member(const cluster::ClusterMetadata& metadata) {
 
 }  // namespace
 
-LegacyKeyMover::LegacyKeyMover(CoreServices& services) : services_(services) {
+LegacyKeyMover::LegacyKeyMover(CoreServices& services, backup::BackupContext& context)
+    : services_(services), context_(context) {
   spawn(SchedulingClass::scan, run_loop());
 }
 
@@ -163,7 +181,7 @@ Task<Result<>> LegacyKeyMover::enter_stage(const TableSchema& table, LegacyKeySt
 }
 
 Task<Result<>> LegacyKeyMover::process_partitions(const TableSchema& table) {
-  TableClient client(services_, table);
+  TableClient client(services_, context_, table);
   Cursor& cursor = cursor_.value();
   while (true) {
     CO_ASSIGN_OR_RETURN(const ScanResult scan,

@@ -7,6 +7,10 @@
 #include "model/read_command.h"
 #include "runtime/task.h"
 
+namespace widecore::backup {
+struct BackupContext;
+}
+
 namespace widecore::server {
 
 struct CoreServices;
@@ -17,7 +21,7 @@ struct CoreServices;
 // ends.
 class LegacyKeyMover {
  public:
-  explicit LegacyKeyMover(CoreServices& services);
+  LegacyKeyMover(CoreServices& services, backup::BackupContext& context);
 
   // Describes the present work, and what it waits for. The text follows the node's name.
   std::optional<std::string> describe_progress() const;
@@ -43,6 +47,7 @@ class LegacyKeyMover {
   };
 
   CoreServices& services_;
+  backup::BackupContext& context_;
   std::optional<Cursor> cursor_;
 };
 

@@ -322,7 +322,7 @@ Task<Result<>> Node::start() {
   restore_ledger_ = std::make_unique<backup::RestoreLedger>(*backup_context_);
   backup::register_segment_handlers(*backup_context_);
   backup::start_hold_expiry(*backup_context_);
-  legacy_key_mover_ = std::make_unique<LegacyKeyMover>(get_services());
+  legacy_key_mover_ = std::make_unique<LegacyKeyMover>(get_services(), *backup_context_);
   create_repair_scheduler();
   register_health_handler(*this);
   register_top_partitions_handler(*this);

@@ -34,7 +34,8 @@ class LegacyKeyRestoreTest : public BackupFixture {
   }
   void start_mover() {
     cluster_.get_machine(0).spawn_task([this]() -> Task<> {
-      mover_ = new LegacyKeyMover(cluster_.get_node(0).get_services());
+      mover_ = new LegacyKeyMover(cluster_.get_node(0).get_services(),
+                                  cluster_.get_node(0).get_backup_context());
       co_return;
     });
   }

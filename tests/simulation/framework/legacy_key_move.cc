@@ -177,9 +177,10 @@ Task<bool> LegacyKeyMove::store_legacy_partition(size_t node, int partition) {
 // The mover that a node has started with has ended, because the cluster had no legacy keys.
 void LegacyKeyMove::start_movers() {
   for (const size_t node : cluster_.list_active_nodes()) {
-    cluster_.spawn_on_cores(node, [](server::CoreServices& services) -> Task<> {
+    cluster_.spawn_on_cores(node, [this, node](server::CoreServices& services) -> Task<> {
       // Abandoned, like the other objects of a simulated process.
-      if (get_core_id() == 0) new server::LegacyKeyMover(services);
+      if (get_core_id() == 0)
+        new server::LegacyKeyMover(services, cluster_.get_node(node).get_backup_context());
       co_return;
     });
   }

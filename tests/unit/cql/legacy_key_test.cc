@@ -1,4 +1,11 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "model/partition_format.h"
+#include "runtime/cross_core.h"
 #include "server/legacy_key_mover.h"
+#include "storage/store.h"
 #include "unit/cql/query_fixture.h"
 
 namespace widecore::cql {
@@ -27,11 +34,15 @@ class LegacyKeyTest : public QueryTest {
     EXPECT_OK(simulation_.run_task(
         machine_, [&] { return get_node().get_services().cluster->change_schema(change); }));
   }
-  void move_keys() {
+  void start_mover() {
     machine_.spawn_task([this]() -> Task<> {
-      mover_ = new server::LegacyKeyMover(get_node().get_services());
+      mover_ =
+          new server::LegacyKeyMover(get_node().get_services(), get_node().get_backup_context());
       co_return;
     });
+  }
+  void move_keys() {
+    start_mover();
     for (int attempt = 0; attempt < 1000 && get_table()->legacy_key_stage < LegacyKeyStage::deleted;
          ++attempt) {
       simulation_.run_for(100ms);
@@ -43,6 +54,14 @@ class LegacyKeyTest : public QueryTest {
     execute_statements({"INSERT INTO source (k, c, v, l) VALUES ((null, 1), 1, 10, [1, 2])",
                         "INSERT INTO source (k, c, v) VALUES ((null, 1), 3, 30)"});
     copy_partition("source", normalized_key_, "t", bound_key_);
+  }
+  // Writes the column `padding`, or one of its elements, to the legacy partition.
+  void store_large_cell(int row, size_t size, std::optional<int> element = {}) {
+    const std::string value(size, 'x');
+    const std::string target = element ? fmt::format("padding[{}]", *element) : "padding";
+    if (row == 0 && element.value_or(0) == 0) store_legacy_rows();
+    EXPECT_OK(send_query(fmt::format("UPDATE t SET {} = ? WHERE k = ? AND c = {}", target, row),
+                         {.values = {Value(value), Value(bound_key_)}}));
   }
   void execute_with_key(std::string_view text) {
     EXPECT_OK(send_query(text, {.values = {Value(bound_key_)}})) << text;
@@ -195,6 +214,45 @@ TEST_F(LegacyKeyTest, MoveCopiesALargePartitionWithItsTombstonesAndDeletesTheSou
   // In this stage, a legacy partition with rows would fail the scan.
   set_stage(LegacyKeyStage::stored);
   EXPECT_EQ(select_rows("SELECT c, v FROM t"), "1 10; 3 30");
+}
+
+TEST_F(LegacyKeyTest, MoveShowsNoPartOfAPartition) {
+  execute_statements({"ALTER TABLE t ADD padding blob"});
+  constexpr int kRowCount = 40;
+  for (int row = 0; row < kRowCount; ++row) store_large_cell(row, 100_KiB);
+  start_mover();
+  const auto count_copied_rows = [&] {
+    const Token token = compute_token(normalized_key_);
+    const ReadCommand command{.key = {get_table()->table_id, token, normalized_key_},
+                              .byte_limit = 64_MiB};
+    const CoreId core = get_metadata()->get_owning_core(0, token);
+    ReadResult result;
+    EXPECT_OK(simulation_.run_task(machine_, [&] {
+      return run_on_core(
+          core, [&] { return get_node().get_services().store->read_partition(command, result); });
+    }));
+    int row_count = 0;
+    for (EntryCursor entry(parse_partition(result.partition).entries); entry.is_valid();
+         entry.advance())
+      row_count += entry.is_row();
+    return row_count;
+  };
+  std::set<int> counts{count_copied_rows()};
+  while (get_table()->legacy_key_stage < LegacyKeyStage::deleted) {
+    ASSERT_LT(simulation_.get_elapsed_time(), 5min);
+    simulation_.run_for(100us);
+    counts.insert(count_copied_rows());
+  }
+  EXPECT_THAT(counts, testing::ElementsAre(0, kRowCount));
+}
+
+TEST_F(LegacyKeyTest, MoveKeepsARowThatItCannotCopy) {
+  execute_statements({"ALTER TABLE t ADD padding map<int, blob>"});
+  for (int element = 0; element < 260; ++element) store_large_cell(0, 512_KiB, element);
+  start_mover();
+  simulation_.run_for(30s);
+  EXPECT_EQ(get_table()->legacy_key_stage, LegacyKeyStage::copying);
+  EXPECT_THAT(mover_->describe_progress().value_or(""), testing::HasSubstr("make the row smaller"));
 }
 
 TEST_F(LegacyKeyTest, MoveCopiesAPartitionThatHasOnlyATombstone) {
