@@ -75,7 +75,9 @@ Task<NeededFloors> list_needed_floors(const PurgeCore& core, WallSeconds purge_t
 WallSeconds find_purged_horizon(const PurgeState& state, const TableSchema& table,
                                 const FloorEstimation& estimation) {
   const TableId id = table.table_id;
-  const WallSeconds grace = estimation.has_former_horizons ? table.options.gc_grace_seconds : 0;
+  // Releases before 0.3.0 recorded no raise of gc_grace_seconds, and no time of the first write.
+  const bool has_history = estimation.has_former_horizons && state.find_first_write_time(id) != 0;
+  const WallSeconds grace = has_history ? table.options.gc_grace_seconds : 0;
   return std::max({state.get_max_purge_horizon(id, grace), state.get_former_horizon(id),
                    state.get_hold_time(id)});
 }

@@ -1,6 +1,8 @@
 // No write revives a row whose deletion was purged before a snapshot or before an upgrade.
+#include "base/sealed_record.h"
 #include "cluster/cluster_service.h"
 #include "cluster/metadata_log/node_storage.h"
+#include "convergence/purge/purge_gate.h"
 #include "model/features.h"
 #include "runtime/unix_time.h"
 #include "server/data_directory.h"
@@ -70,6 +72,9 @@ class InheritedFloorTest : public BackupFixture {
   }
   void upgrade_cluster(uint16_t feature_level = kEarlierFeatureLevel) {
     ASSERT_NO_FATAL_FAILURE(emulate_earlier_release(feature_level));
+    complete_upgrade();
+  }
+  void complete_upgrade() {
     cluster_.start_all_nodes();
     for (const size_t index : {0, 1, 2}) start_node(index);
     ASSERT_TRUE(simulation_.run_until(
@@ -131,6 +136,18 @@ TEST_P(RaisedGracePeriodTest, EstimateCoversThePurgesBeforeTheRaise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FeatureLevels, RaisedGracePeriodTest, testing::Values(3, 4));
+
+// Release 0.2.0 may have purged it with a lower gc_grace_seconds, of which 0.3.0 has no record.
+TEST_F(InheritedFloorTest, EstimateIgnoresTheGracePeriodOfATableWithoutAHistory) {
+  const TableId table_id = get_metadata().get_schema().find_table("ks", "other")->table_id;
+  convergence::PurgeState state = cluster_.get_first_core(0).purge_gate->get_state();
+  state.lower_first_write_time(table_id, 0);
+  ASSERT_NO_FATAL_FAILURE(emulate_earlier_release());
+  cluster_.get_machine(0).get_disk().write_file("/data/purge_state",
+                                                seal_record({"WCPURGES", 4}, state));
+  ASSERT_NO_FATAL_FAILURE(complete_upgrade());
+  expect_late_write_refusal("other");
+}
 
 TEST_F(InheritedFloorTest, EstimateCoversARestoreBeforeTheUpgrade) {
   run_on_all_nodes("snapshot", {{"name", "backup"}});
