@@ -38,6 +38,33 @@ def find_files_with_secret(cluster: LocalCluster) -> list[Path]:
     return paths
 
 
+@pytest.mark.parametrize(
+    "assignment",
+    [
+        "emails = {'kept'}",
+        pytest.param(
+            f"emails = emails - {{'{SECRET.decode()}'}}",
+            marks=expect_failure("the tombstone of a set element has its value"),
+        ),
+    ],
+)
+def test_erasure_leaves_no_removed_set_element(
+    assignment: str, start_cluster: Callable[[ClusterOptions], LocalCluster]
+) -> None:
+    cluster = start_cluster(ClusterOptions(1, 1))
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute(
+        "CREATE TABLE users (id int PRIMARY KEY, emails set<text>) WITH compression = {}"
+    )
+    session.execute(f"INSERT INTO users (id, emails) VALUES (1, {{'kept', '{SECRET.decode()}'}})")
+    session.execute(f"UPDATE users SET {assignment} WHERE id = 1")
+    assert find_files_with_secret(cluster)
+    cluster.nodes[0].run_admin_command("erase-deleted-data")
+    assert select_rows(session, "SELECT emails FROM users") == [({"kept"},)]
+    assert_promise(not find_files_with_secret(cluster), "a file has the removed element")
+
+
 def test_erasure_leaves_no_deleted_value_and_loses_nothing(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
