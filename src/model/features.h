@@ -44,7 +44,6 @@ enum class Feature : uint8_t {
   counter_restores = 6,
   backup_holds = 6,
   restore_claims = 6,
-  expiry_floors = 6,
 };
 
 inline constexpr uint16_t kLatestFeatureLevel = 6;

@@ -21,12 +21,8 @@ Tombstone purge_tombstone(Tombstone tombstone, PurgeBound purge_bound) {
 }
 
 bool is_purgeable(const Liveness& liveness, PurgeBound purge_bound) {
-  return liveness.expiry != 0 && liveness.expiry < purge_bound.time;
-}
-
-bool is_purgeable(const Cell& cell, PurgeBound purge_bound) {
-  return is_purgeable(cell.liveness, purge_bound) &&
-         (!cell.is_deleted || cell.liveness.timestamp <= purge_bound.timestamp_floor);
+  return liveness.expiry != 0 && liveness.expiry < purge_bound.time &&
+         liveness.timestamp <= purge_bound.timestamp_floor;
 }
 
 // Returns the cells that remain after shadowing and then purging.
@@ -34,7 +30,7 @@ std::span<Cell> purge_cells(CellVector& cells, Tombstone covering_tombstone,
                             PurgeBound purge_bound) {
   const std::span<Cell> reconciled = reconcile_cells(cells, covering_tombstone);
   const auto removed = std::ranges::remove_if(
-      reconciled, [&](const Cell& cell) { return is_purgeable(cell, purge_bound); });
+      reconciled, [&](const Cell& cell) { return is_purgeable(cell.liveness, purge_bound); });
   return reconciled.first(reconciled.size() - removed.size());
 }
 
@@ -44,7 +40,7 @@ bool has_purgeable_data(const EntryCursor& entry, PurgeBound purge_bound) {
   if (is_purgeable(row.marker, purge_bound)) return true;
   CellCursor cursor = row.get_cells();
   for (Cell cell; cursor.read_next(cell);) {
-    if (is_purgeable(cell, purge_bound)) return true;
+    if (is_purgeable(cell.liveness, purge_bound)) return true;
   }
   return false;
 }

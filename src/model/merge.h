@@ -23,7 +23,7 @@ inline bool is_purge_allowed_by_floor(Timestamp tombstone_timestamp, Timestamp f
 struct PurgeBound {
   // Tombstones must have been deleted, and cells and row markers have expired, before this time.
   WallSeconds time = 0;
-  // A tombstone with a later timestamp stays, because a client may still write what it covers.
+  // An item with a later timestamp stays, because a client may still write what it hides.
   Timestamp timestamp_floor = std::numeric_limits<Timestamp>::max();
 
   bool includes_tombstone(Tombstone tombstone) const {

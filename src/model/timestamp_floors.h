@@ -7,9 +7,10 @@
 #include "base/serialization.h"
 #include "model/cell.h"
 
-// A client cannot write a value with a timestamp at or below its table's floor, and no tombstone
-// above the floor is purged. So no late write revives a deleted row. Releases before 0.4.0 purged
-// without a floor, so their tables also have an *estimated floor*. See docs/internals/purging.md.
+// A client cannot write a value with a timestamp at or below its table's floor, and no tombstone or
+// expired cell above the floor is purged. So no late write revives a row. Releases before 0.4.0
+// purged without a floor, so their tables also have an *estimated floor*. See
+// docs/internals/purging.md.
 namespace widecore {
 
 struct Schema;

@@ -43,8 +43,9 @@ Task<Result<>> FeatureTable::create_schema(const BenchOptions& options, const Da
       options.dataset.overwrites ? "PRIMARY KEY (user_id, feature)) WITH"
                                  : "PRIMARY KEY (user_id, feature, event_time)) WITH CLUSTERING "
                                    "ORDER BY (feature ASC, event_time DESC) AND",
-      options.dataset.has_aged_rows && !options.table_options.contains("gc_grace_seconds")
-          ? " AND gc_grace_seconds = 0"
+      options.dataset.has_aged_rows && !options.table_options.contains("gc_grace_seconds") &&
+              !options.table_options.contains("max_write_age_seconds")
+          ? " AND gc_grace_seconds = 0 AND max_write_age_seconds = 0"
           : "",
       options.table_options.empty() ? "" : " AND ", options.table_options);
   CO_ASSIGN_OR_RETURN(const auto session, co_await client::Session::connect(options.session));

@@ -9,7 +9,7 @@ namespace {
 
 bool is_within_bound(const DataItem& item, PurgeBound bound) {
   return item.purge_time != 0 && item.purge_time < bound.time &&
-         (!item.is_tombstone || is_purge_allowed_by_floor(item.timestamp, bound.timestamp_floor));
+         is_purge_allowed_by_floor(item.timestamp, bound.timestamp_floor);
 }
 
 }  // namespace

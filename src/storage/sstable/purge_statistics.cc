@@ -21,8 +21,7 @@ uint64_t PurgeStatistics::estimate_garbage(WallSeconds horizon, Timestamp timest
 uint64_t PurgeStatistics::estimate_cleanup(WallSeconds horizon, const CleanupRule& rule) const {
   uint64_t size = 0;
   for (const PurgeBucket& bucket : value_buckets) {
-    if (horizon <= bucket.max_time && bucket.max_time < rule.replicated_horizon)
-      size += bucket.size;
+    if (bucket.max_time < std::max(horizon, rule.replicated_horizon)) size += bucket.size;
   }
   for (const ColumnSize& column : column_sizes) {
     if (rule.is_dropped_column(column.column_id)) size += column.size;
@@ -48,13 +47,9 @@ size_t PurgeStatisticsBuilder::get_bucket_index(WallSeconds time) const {
 }
 
 ItemBounds PurgeStatisticsBuilder::add_data(const PartitionView& data) {
-  // Consecutive items mostly have the same purge time, and are added together.
   Timestamp min_timestamp = statistics_.min_timestamp;
   Timestamp max_timestamp = statistics_.max_timestamp;
   ItemBounds bounds;
-  WallSeconds purge_time = 0;
-  uint64_t size = 0;
-  uint64_t value_size = 0;
   visit_items(data, [&](DataItem item) {
     min_timestamp = std::min(min_timestamp, item.timestamp);
     max_timestamp = std::max(max_timestamp, item.get_client_timestamp());
@@ -62,35 +57,24 @@ ItemBounds PurgeStatisticsBuilder::add_data(const PartitionView& data) {
     bounds.max_purge_time = std::max(
         bounds.max_purge_time, item.purge_time == 0 ? PurgeStatistics::kNever : item.purge_time);
     if (item.column_id) add_to_column(*item.column_id, item.size);
-    if (item.is_tombstone && item.timestamp != kRetiredKeyTimestamp) return add_tombstone(item);
-    if (item.purge_time != purge_time) {
-      add_to_buckets(std::exchange(purge_time, item.purge_time), std::exchange(size, 0),
-                     std::exchange(value_size, 0));
-    }
-    size += item.size;
-    value_size += item.value_size;
+    if (item.purge_time != 0) add_to_buckets(item);
   });
-  add_to_buckets(purge_time, size, value_size);
   statistics_.min_timestamp = min_timestamp;
   statistics_.max_timestamp = max_timestamp;
   return bounds;
 }
 
-void PurgeStatisticsBuilder::add_to_buckets(WallSeconds purge_time, uint64_t size,
-                                            uint64_t value_size) {
-  if (purge_time == 0) return;
-  statistics_.min_purge_time = std::min(statistics_.min_purge_time, purge_time);
-  const size_t index = get_bucket_index(purge_time);
-  buckets_[index].max_time = std::max<uint64_t>(buckets_[index].max_time, purge_time);
-  buckets_[index].size += size;
-  value_sizes_[index] += value_size;
-}
-
-void PurgeStatisticsBuilder::add_tombstone(const DataItem& item) {
+void PurgeStatisticsBuilder::add_to_buckets(const DataItem& item) {
   statistics_.min_purge_time = std::min(statistics_.min_purge_time, item.purge_time);
-  TombstoneBucket& bucket = tombstone_buckets_[get_bucket_index(item.purge_time)];
-  bucket.max_time = std::max<uint64_t>(bucket.max_time, item.purge_time);
-  bucket.size += item.size;
+  const auto add_to_bucket = [&](auto& bucket, uint64_t size) {
+    bucket.max_time = std::max<uint64_t>(bucket.max_time, item.purge_time);
+    bucket.size += size;
+  };
+  const size_t index = get_bucket_index(item.purge_time);
+  if (item.timestamp == kRetiredKeyTimestamp) return add_to_bucket(buckets_[index], item.size);
+  if (item.value_size != 0) add_to_bucket(value_buckets_[index], item.value_size);
+  TombstoneBucket& bucket = tombstone_buckets_[index];
+  add_to_bucket(bucket, item.size - item.value_size);
   bucket.max_timestamp = std::max(bucket.max_timestamp, item.timestamp);
 }
 
@@ -114,9 +98,7 @@ PurgeStatistics PurgeStatisticsBuilder::build_statistics(bool has_tombstone_buck
       statistics.tombstone_buckets.push_back(tombstones);
     }
     if (bucket.size != 0) statistics.buckets.push_back(bucket);
-    if (value_sizes_[index] != 0) {
-      statistics.value_buckets.push_back({buckets_[index].max_time, value_sizes_[index]});
-    }
+    if (value_buckets_[index].size != 0) statistics.value_buckets.push_back(value_buckets_[index]);
   }
   statistics.buckets.shrink_to_fit();
   statistics.value_buckets.shrink_to_fit();

@@ -14,7 +14,7 @@ struct PurgeBucket {
   uint64_t size = 0;
 };
 
-// Like PurgeBucket, for tombstones.
+// Like PurgeBucket, for tombstones and for expiring items without their values.
 struct TombstoneBucket {
   uint64_t max_time = 0;
   uint64_t size = 0;
@@ -38,12 +38,13 @@ struct PurgeStatistics {
   // These are empty in format version 1.
   std::vector<PurgeBucket> value_buckets;  // The values of the expiring cells.
   std::vector<ColumnSize> column_sizes;    // Ascending by id.
-  // Before format version 5 this is empty, and `buckets` includes the tombstones.
+  // Before format version 5 this is empty, and `buckets` has these items. It also has the expiring
+  // ones in the files of release 0.4.0. The compaction that they cause moves them here.
   std::vector<TombstoneBucket> tombstone_buckets;
 
   // Estimates the bytes that purging below `horizon` frees. It is 0 only if there are none.
   uint64_t estimate_garbage(WallSeconds horizon, Timestamp timestamp_floor) const;
-  // Estimates the further bytes that `rule` frees.
+  // Estimates the further bytes of expired values, and of the columns that `rule` drops.
   uint64_t estimate_cleanup(WallSeconds horizon, const CleanupRule& rule) const;
   // Returns the greatest timestamp of the `tombstone_buckets` that lie wholly before `horizon` and
   // at or below `max_timestamp`, or kMissingTimestamp.
@@ -69,14 +70,13 @@ class PurgeStatisticsBuilder {
   static constexpr size_t kBucketsPerDirection = 32 << kMantissaBits;
 
   size_t get_bucket_index(WallSeconds time) const;
-  void add_to_buckets(WallSeconds purge_time, uint64_t size, uint64_t value_size);
-  void add_tombstone(const DataItem& item);
+  void add_to_buckets(const DataItem& item);
   void add_to_column(ColumnId column_id, uint64_t size);
 
   const WallSeconds now_;
   PurgeStatistics statistics_;
   std::array<PurgeBucket, 2 * kBucketsPerDirection> buckets_{};
-  std::array<uint64_t, 2 * kBucketsPerDirection> value_sizes_{};
+  std::array<PurgeBucket, 2 * kBucketsPerDirection> value_buckets_{};
   std::array<TombstoneBucket, 2 * kBucketsPerDirection> tombstone_buckets_{};
 };
 

@@ -163,6 +163,16 @@ class BackwardStepTest : public WrongClockTest {
     if (restarts) restart_nodes({0, 1, 2}, 0s);
     step_all_clocks(0s);
     write_to_all(fmt::format("{} USING TTL 1 AND TIMESTAMP {}", kInsert, timestamp + 1));
+    set_floor(timestamp + 1);
+  }
+  // An expired cell is purged only below the floor.
+  void set_floor(Timestamp floor) {
+    floor_ = floor;
+    ASSERT_OK(run_on_node(0, [&](CoreServices& services) -> Task<Result<>> {
+      const auto table = services.cluster->get_metadata()->get_schema().find_table("ks", "t");
+      const SchemaChange change = FloorChange{.raised_floors = {{table->table_id, floor}}};
+      co_return co_await services.cluster->change_schema(change);
+    }));
   }
   void purge_after(Duration duration) {
     for (size_t node = 0; node < kNodeCount; ++node) cluster.get_machine(node).pause_process();
@@ -183,6 +193,7 @@ class BackwardStepTest : public WrongClockTest {
   }
 
   SimulatedDisk::Snapshot old_disk_;
+  Timestamp floor_ = 0;
 };
 
 TEST_F(BackwardStepTest, ReplayReturnsNoValueUnderABackdatedCell) {
@@ -205,7 +216,8 @@ TEST_F(BackwardStepTest, OppositeErrorsWithinTheMarginReturnNoValue) {
   old_disk_ = cluster.get_machine(1).get_disk().take_snapshot();
   write_with_clock_error(10s - kMargin, fmt::format("TTL 1 AND TIMESTAMP {}", timestamp + 1));
   set_clock_error(0, 0s);
-  purge_after(kMargin);
+  set_floor(timestamp + 1);
+  for (int attempt = 0; attempt < 20 && !is_purged(0, "a"); ++attempt) purge_after(0s);
   ASSERT_TRUE(is_purged(0, "a"));
   restore_old_disk();
   EXPECT_THAT(select_values("a", 0, ConsistencyLevel::all), IsEmpty());
@@ -225,6 +237,7 @@ TEST_F(BackwardStepTest, ResetEndsTheWait) {
   overwrite_with_backdated_cell(/*restarts=*/false);
   ASSERT_TRUE(reset_cutoffs().value());
   EXPECT_THAT(list_problems(0), IsEmpty());
+  set_floor(floor_);  // The reset has lowered it.
   purge_after(3 * kMargin);
   EXPECT_TRUE(is_purged(0, "a"));
   restore_old_disk();

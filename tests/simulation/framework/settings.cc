@@ -175,8 +175,6 @@ Settings draw_settings(Random& random, const FaultSelection& faults) {
     settings.gc_grace_seconds = draw_element(random, {0, 0, 3600});
     settings.has_late_writes = settings.gc_grace_seconds == 0 &&
                                settings.has_fault(FaultKind::client_partition) && !has_upgrade;
-    // An expired cell hides an older write only until its purge, which the history does not show.
-    if (settings.has_late_writes) settings.ttl_fraction = 0;
   }
   // The copy leaves the later draws of each seed as they are.
   Random ring_random = random;

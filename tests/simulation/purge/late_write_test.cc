@@ -94,13 +94,20 @@ TEST_F(LateWriteTest, CopyWithoutTheTimeOfItsFirstAttemptGetsItsWholeTtl) {
   EXPECT_THAT(select_values("a"), IsEmpty());
 }
 
-TEST_F(LateWriteTest, ExpiredCellHidesAnOlderWriteOnlyUntilItsPurge) {
+TEST_F(LateWriteTest, ExpiredCellHidesAnOlderWriteUntilTheFloorRefusesIt) {
   write_and_expire(kExpiringInsert, start_time_ + 1);
   send_write(0, kInsert, start_time_);
   EXPECT_THAT(select_values("a"), IsEmpty());
-  purge_on_all_nodes();
+  advance_clocks(2 * kMargin + 1s);
+  ASSERT_OK(run_round("a"));
+  compact_all_nodes();
   send_write(0, kInsert, start_time_);
-  EXPECT_THAT(select_values("a"), ElementsAre("x"));
+  EXPECT_THAT(select_values("a"), IsEmpty());
+  purge_on_all_nodes();
+  const auto late_write =
+      execute_query(0, fmt::format("{} USING TIMESTAMP {}", kInsert, start_time_));
+  EXPECT_EQ(get_error_code(late_write), ErrorCode::invalid_argument);
+  EXPECT_THAT(select_values("a"), IsEmpty());
 }
 
 // The parameter is the node that leads the repair.
@@ -108,17 +115,19 @@ class PartialPurgeTest : public LateWriteTest, public testing::WithParamInterfac
 
 TEST_P(PartialPurgeTest, RepairCopiesAPurgeableCellThatCoversALateWrite) {
   const size_t leader = GetParam();
+  send_write(0, kInsert, start_time_);
+  const std::string late_write = read_stored_partition(0, "a");
   send_write(0, kExpiringInsert, start_time_ + 1);
   simulation.run_for(7s);
-  advance_clocks(2 * kMargin + 1s);
-  ASSERT_OK(run_round("a"));
+  advance_horizon("a");
   compact_node(0);
   compact_node(2);
   ASSERT_TRUE(is_purged(0, "a"));
   ASSERT_FALSE(is_purged(1, "a"));
   ASSERT_OK(run_round("a", leader));
   ASSERT_TRUE(is_purged(0, "a")) << "the expired cell covers nothing yet";
-  send_write(0, kInsert, start_time_);
+  // The floor refuses it now, but release 0.4.0 has accepted such a write.
+  for (size_t node = 0; node < kNodeCount; ++node) store_partition(node, "a", late_write);
   ASSERT_THAT(select_values("a", 0, ConsistencyLevel::one), ElementsAre("x"));
   ASSERT_OK(run_round("a", leader));
   simulation.run_for(1s);

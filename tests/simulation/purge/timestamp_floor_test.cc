@@ -108,10 +108,10 @@ TEST_F(TimestampFloorTest, RefreshWithTheTimestampOfMidnightSucceedsThreeHoursLa
 }
 
 TEST_F(TimestampFloorTest, ExpiredCellsAndTombstonesWithinTheGracePeriodRaiseNoFloor) {
+  write_to_all("ALTER TABLE t WITH gc_grace_seconds = 86400");
   write_to_all("INSERT INTO t (k, c, v) VALUES ('a', 0, 'expires') USING TTL 1");
   simulation.run_for(3s);
-  ASSERT_TRUE(try_purge());
-  write_to_all("ALTER TABLE t WITH gc_grace_seconds = 86400");
+  ASSERT_FALSE(try_purge());
   delete_partition(start_time_);
   ASSERT_FALSE(try_purge());
   write_to_all(format_insert("b", 1));
