@@ -25,6 +25,7 @@ mutations of those records after its last scan. The [internals](../../docs/inter
 | Copies under random keys, with a TTL | The length of a backup is unknown. In the bucket, ordered by change count, one range tombstone removes them. |
 | Hold purging through the grace period of the selected tables | Every replica would need the hold before any purged, and horizons are compared across nodes. Limiting the settled time needs no state on disk, but delays all tables. |
 | Stop purging while any hold exists | Snapshots every 5 minutes would stop it for ever. Each round's leader therefore remembers its settled times by change count, and uses the last one before the oldest hold. |
+| A new hold for the second snapshot of a name on a node | After a failure on one node, the repetition on all nodes used two holds, so `check-restore` refused it. The fourth starts a new one. |
 | Each node saves the retained rows that it replicates | It would have to wait for the last snapshot of all nodes. So each reads all records, and keeps those that write its ranges. |
 
 **A wrong first attempt.** The read of the record to be copied used the row's position as a range boundary, which selects

@@ -53,8 +53,8 @@ struct BackupContext {
   convergence::RecoveryService& recovery;
   Semaphore snapshot_mutex{1};        // Held while a snapshot is created or deleted.
   Semaphore cluster_backup_mutex{1};  // See begin_backup_command().
-  // The change counts of the holds under which this process has written a snapshot, by hold id.
-  std::map<uint64_t, uint64_t> used_snapshot_holds{};
+  // The number of this process's snapshots under each hold, by BackupHold::change_count.
+  std::map<uint64_t, uint32_t> snapshot_counts{};
 
   // The services of the calling core.
   const BackupServices& get_services() const { return services_by_core[get_core_id()]; }

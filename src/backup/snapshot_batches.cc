@@ -11,24 +11,31 @@ namespace {
 
 // No command knows that it is the last of its backup, so the hold always expires.
 constexpr Duration kHoldLifetime = 10min;
+constexpr uint32_t kMaxSnapshotsPerHold = 3;  // Of one node.
+constexpr uint64_t kRoundCount = 256;
 constexpr size_t kRecordBytes = 128_KiB;
 
 const Schema& get_schema(const BackupContext& context) {
   return context.get_services().cluster.get_metadata()->get_schema();
 }
 
-// A node's second snapshot of one name begins another backup. Frequent snapshots would otherwise
-// renew one hold for ever.
+// The holds of a name are numbered in rounds. Frequent snapshots would otherwise renew one hold for
+// ever. A backup that is repeated after a failure on some nodes stays in one round.
 uint64_t choose_hold_id(BackupContext& context, std::string_view name) {
   const BackupHolds& holds = get_schema(context).backup_holds;
-  std::erase_if(context.used_snapshot_holds, [&](const auto& entry) {
-    const auto hold = holds.find(entry.first);
-    return hold == holds.end() || hold->second.change_count != entry.second;
+  std::erase_if(context.snapshot_counts, [&](const auto& entry) {
+    return find_oldest_hold_change_count(holds).value_or(UINT64_MAX) > entry.first;
   });
-  for (uint64_t round = 0;; ++round) {
-    const uint64_t hold_id = compute_hash(name, round);
-    if (!context.used_snapshot_holds.contains(hold_id)) return hold_id;
+  uint64_t newest_change_count = 0;
+  uint64_t newest_round = 0;
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    const auto hold = holds.find(compute_hash(name, round));
+    if (hold == holds.end() || hold->second.change_count < newest_change_count) continue;
+    newest_change_count = hold->second.change_count;
+    newest_round = round;
   }
+  const bool is_used_up = context.snapshot_counts[newest_change_count] >= kMaxSnapshotsPerHold;
+  return compute_hash(name, (newest_round + (is_used_up ? 1 : 0)) % kRoundCount);
 }
 
 }  // namespace
@@ -62,7 +69,7 @@ Task<Result<>> SnapshotBatches::write_held_files(Task<Result<>> write_data_files
                                                  ProgressCounter& progress) {
   CO_RETURN_IF_ERROR(co_await std::move(write_data_files));
   CO_RETURN_IF_ERROR(record_status(co_await write_batch_files(progress)));
-  context_.used_snapshot_holds[hold_id_] = hold_.get_change_count();
+  ++context_.snapshot_counts[hold_.get_change_count()];
   co_return Result<>();
 }
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.backups import get_backup_error, run_backup_command, start_backup_command
+from harness.backups import get_backup_error, run_backup_command
 from harness.certificates import write_secret
 from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows, wait_until
 from harness.load import create_records_table, find_wrong_keys, write_records
@@ -113,26 +113,18 @@ def test_large_partition_outlasts_a_slow_transfer(
     assert select_rows(session, "SELECT count(*) FROM t") == [(150,)]
 
 
-def test_stalled_location_does_not_delay_the_exit(
+def test_stalled_directory_fails_the_command_and_delays_no_exit(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     [node] = start_cluster(ClusterOptions(1, 1)).nodes
     # Opening a FIFO blocks until it has a writer.
     (tmp_path / "monday").mkdir()
     os.mkfifo(tmp_path / "monday/manifest")
-
-    def is_transfer_blocked() -> bool:
-        threads = Path(f"/proc/{node.get_pid()}/task").iterdir()
-        [thread] = [path for path in threads if (path / "comm").read_text() == "transfers-0\n"]
-        return (thread / "wchan").read_text() in ("wait_for_partner", "fifo_open")
-
-    with start_backup_command(node, "create", f"file://{tmp_path}", "--name=monday") as process:
-        try:
-            wait_until(is_transfer_blocked, "the node opens the manifest")
-            node.send_signal(signal.SIGTERM)
-            wait_until(lambda: not node.is_running(), "the node has exited")
-        finally:
-            process.kill()
+    assert "has not ended" in get_backup_error(
+        node, "create", f"file://{tmp_path}", "--name=monday"
+    )
+    node.send_signal(signal.SIGTERM)
+    wait_until(lambda: not node.is_running(), "the node has exited")
 
 
 def test_oversized_row_fails_the_backup(start_cluster: StartCluster, tmp_path: Path) -> None:

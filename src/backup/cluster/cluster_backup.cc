@@ -305,8 +305,8 @@ class BackupCreation {
     CO_ASSIGN_OR_RETURN(const std::string script, co_await run_on_auxiliary_thread([&] {
                           return format_schema_script(manifest.plan.schema);
                         }));
-    CO_RETURN_IF_ERROR(
-        co_await location_.put_object(get_schema_script_name(backup_.directory), script));
+    CO_RETURN_IF_ERROR(co_await location_.put_object(get_schema_script_name(backup_.directory),
+                                                     ByteBuffer(script)));
     manifest.script_checksum = compute_crc32c(script);
     manifest.end_microseconds = get_wall_microseconds();
     CO_RETURN_IF_ERROR(

@@ -16,7 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kFileScheme = "file://";
-constexpr std::string_view kS3Scheme = "s3://";
 
 std::unexpected<Error> make_file_error(std::string_view action, const fs::path& path,
                                        int code = errno) {

@@ -10,6 +10,8 @@
 
 namespace widecore::backup {
 
+inline constexpr std::string_view kS3Scheme = "s3://";
+
 struct DirectoryListing {
   std::vector<std::string> directories;
   std::map<std::string, uint64_t> object_sizes;

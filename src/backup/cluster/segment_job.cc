@@ -55,7 +55,10 @@ Task<Result<std::optional<SegmentIndex>>> find_saved_segment(BackupLocation& loc
                                                              const SegmentJob& job) {
   Result<SegmentIndex> index = co_await location.get_record<SegmentIndex>(
       get_index_name(job.directory, job.segment, /*attempt_id=*/0));
-  if (!index && index.error().code == ErrorCode::io_error) co_return std::unexpected(index.error());
+  if (!index && index.error().code != ErrorCode::not_found &&
+      index.error().code != ErrorCode::corruption) {
+    co_return std::unexpected(index.error());
+  }
   if (!index || !is_index_of_job(*index, job)) co_return std::nullopt;
   const std::string directory = get_segment_directory(job.directory, job.segment);
   CO_ASSIGN_OR_RETURN(const DirectoryListing listing, co_await location.list_directory(directory));

@@ -72,7 +72,7 @@ class SegmentScanner {
                                                .deadline = get_monotonic_time() + timeout,
                                                .has_blocking_read_repair = false,
                                                .schema_epoch = metadata->get_epoch()});
-      if (status || status.error().code == ErrorCode::io_error ||
+      if (status || writer_.has_failed() || status.error().code == ErrorCode::io_error ||
           status.error().code == ErrorCode::invalid_argument ||
           !should_retry_request(status.error(), start_time)) {
         co_return status;

@@ -74,7 +74,7 @@ Task<Result<>> SegmentWriter::finish_object() {
 }
 
 Task<> SegmentWriter::upload_object(std::string name, ByteBuffer content) {
-  transfer_status_ = co_await location_.put_object(std::move(name), content);
+  transfer_status_ = co_await location_.put_object(std::move(name), std::move(content));
 }
 
 Task<Result<SegmentIndex>> SegmentWriter::finish_segment() {

@@ -173,13 +173,29 @@ TEST_F(WholeBatchTest, SnapshotsWithoutACommonHoldAreIncomplete) {
               HasSubstr("only parts of logged batches"));
 }
 
+TEST_F(WholeBatchTest, RepeatedSnapshotsShareAHoldWithOneThatHadFailed) {
+  send_batches(10);
+  for (const size_t node : {0, 1, 2, 3}) {
+    ASSERT_OK(run_command(node, "snapshot", {{"name", "monday"}}));
+    ASSERT_OK(run_command(node, "delete-snapshot", {{"name", "monday"}}));
+  }
+  for (const size_t node : {4, 3, 2, 1, 0}) {
+    ASSERT_OK(run_command(node, "snapshot", {{"name", "monday"}}));
+    send_batches(10);
+  }
+  truncate_tables();
+  run_on_all_nodes("restore", {{"name", "monday"}});
+  EXPECT_OK(run_command(0, "check-restore"));
+  expect_whole_batches(10);
+}
+
 TEST_F(WholeBatchTest, FrequentSnapshotsDoNotStopPurging) {
   send_batches(1);
-  for (int round = 0; round < 4; ++round) {
+  for (int round = 0; round < 16; ++round) {
     run_on_all_nodes("snapshot", {{"table", "ks.debits"}});
-    simulation_.run_for(4min);
+    simulation_.run_for(1min);
   }
-  EXPECT_LT(cluster_.read_metric(0, "widecore_purge_horizon_age_seconds"), 11 * 60);
+  EXPECT_LT(cluster_.read_metric(0, "widecore_purge_horizon_age_seconds"), 14 * 60);
 }
 
 TEST_F(WholeBatchTest, SnapshotHasAColumnThatIsAddedDuringIt) {
