@@ -7,15 +7,19 @@ import shutil
 import signal
 import subprocess
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 
-from harness.cluster import Node, wait_until
+from harness.cluster import LocalCluster, Node, wait_until
 
 TOOL_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
 IS_IN_USER_NAMESPACE = Path("/proc/self/uid_map").read_text().split()[2] == "1"
 CLONE_NEWNS = 0x0002_0000
 CLONE_NEWNET = 0x4000_0000
+PTRACE_DETACH = 17
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+WAIT_ALL_THREADS = 0x4000_0000
 
 
 def run_tool(*command: object, input_text: str | None = None) -> None:
@@ -47,6 +51,26 @@ def pause_node(node: Node) -> Iterator[None]:
         yield
     finally:
         node.send_signal(signal.SIGCONT)
+
+
+@contextmanager
+def freeze_core(node: Node, core: int) -> Iterator[None]:
+    """Stops the thread of `core`, as a debugger does. The other threads keep running."""
+    thread_id = -1
+    for path in Path(f"/proc/{node.get_pid()}/task").glob("*/comm"):
+        with suppress(FileNotFoundError, ProcessLookupError):  # Kernel workers come and go.
+            if path.read_text() == f"core-{core}\n":
+                thread_id = int(path.parent.name)
+    ptrace = ctypes.CDLL(None, use_errno=True).ptrace
+    ptrace.argtypes = [ctypes.c_long] * 4
+    for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+        if ptrace(request, thread_id, 0, 0) != 0:
+            raise OSError(ctypes.get_errno(), f"ptrace({request=:#x}, {thread_id=}) failed")
+    os.waitpid(thread_id, WAIT_ALL_THREADS)
+    try:
+        yield
+    finally:
+        ptrace(PTRACE_DETACH, thread_id, 0, 0)
 
 
 @contextmanager
@@ -113,6 +137,32 @@ def mount_small_filesystem(mount_point: Path, size_bytes: int) -> Iterator[None]
         yield
     finally:
         run_tool("umount", "--lazy", mount_point)
+
+
+@contextmanager
+def move_to_small_filesystem(cluster: LocalCluster, node: Node, size_bytes: int) -> Iterator[None]:
+    """Restarts `node` with its data directory on a filesystem of `size_bytes`."""
+    node.kill_process()
+    with mount_small_filesystem(node.data_directory, size_bytes):
+        cluster.start_node(node)
+        node.wait_until_recovered()
+        yield
+
+
+@contextmanager
+def freeze_filesystem(mount_point: Path) -> Iterator[None]:
+    assert mount_point.is_mount()
+    run_tool("fsfreeze", "--freeze", mount_point)
+    try:
+        yield
+    finally:
+        run_tool("fsfreeze", "--unfreeze", mount_point)
+
+
+def abort_filesystem(mount_point: Path) -> None:
+    """Makes every later write fail with EROFS, as ext4 does after an error of its device."""
+    assert mount_point.is_mount()
+    run_tool("mount", "-o", "remount,abort", mount_point)
 
 
 @contextmanager

@@ -1,14 +1,13 @@
 """A node whose `snapshots` is on a frozen filesystem."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from functools import partial
-from pathlib import Path
 
 import pytest
 
-from faults.injection import IS_IN_USER_NAMESPACE, mount_small_filesystem, run_tool
+from faults.injection import IS_IN_USER_NAMESPACE, freeze_filesystem, mount_small_filesystem
 from harness.cluster import (
     ClusterOptions,
     LocalCluster,
@@ -26,16 +25,6 @@ pytestmark = pytest.mark.skipif(
 ROW_COUNT = 1000
 VALUE = bytes(range(256)) * 256
 COMMAND_TIMEOUT_S = 120
-
-
-@contextmanager
-def freeze_filesystem(mount_point: Path) -> Iterator[None]:
-    assert mount_point.is_mount()
-    run_tool("fsfreeze", "--freeze", mount_point)
-    try:
-        yield
-    finally:
-        run_tool("fsfreeze", "--unfreeze", mount_point)
 
 
 def is_stall_reported(node: Node) -> bool:

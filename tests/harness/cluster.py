@@ -129,6 +129,19 @@ class Node:
             f"node {self.number} has all of its data",
         )
 
+    def describe_member(self, member: "Node") -> dict[str, Any]:
+        """Returns the entry of `member` in this node's status, or {} if it has none."""
+        entries = self.run_admin_command("status")["nodes"]
+        return next((entry for entry in entries if entry["address"] == member.address), {})
+
+    def wait_until_suspended(self, member: "Node") -> None:
+        wait_until(
+            lambda: self.describe_member(member)["is_suspended"],
+            f"node {self.number} knows that node {member.number} is suspended",
+            timeout_s=120,
+            interval_s=0.2,
+        )
+
     def wait_for_snapshots(self, count: int) -> list[str]:
         """Returns the names once there are exactly `count` snapshots, all of them complete."""
 
@@ -198,6 +211,21 @@ class LocalCluster:
     def start_node(self, node: Node, *arguments: str) -> None:
         """Returns when the node serves."""
         self.run_cluster_command("start-node", "--node", node.number, *arguments)
+
+    @contextmanager
+    def start_node_in_background(self, node: Node) -> Iterator[None]:
+        """Starts a node that may never serve, and enters the block once it reports its status."""
+        arguments = ("cluster", "start-node", "--directory", self.directory, "--node", node.number)
+        with subprocess.Popen([BINARY, *map(str, arguments)]) as launcher:
+            try:
+                status_command = ("admin", "--host", node.address, "status")
+                wait_until(
+                    lambda: run_widecore(*status_command, check=False).returncode == 0,
+                    f"node {node.number} reports its status",
+                )
+                yield
+            finally:
+                launcher.kill()
 
     def stop_node_safely(self, node: Node) -> None:
         """Waits until the other nodes can serve without `node`, then drains it with SIGTERM."""
@@ -298,6 +326,16 @@ def wait_for_transition(nodes: list[Node]) -> None:
         lambda: not any(node.run_admin_command("status").get("topology_change") for node in nodes),
         "the topology change has ended",
     )
+
+
+def wait_for_voters(nodes: list[Node], count: int) -> None:
+    """A cluster suspends a node only once it has five voters."""
+
+    def count_voters(node: Node) -> int:
+        members = node.run_admin_command("status")["nodes"]
+        return sum(member["metadata_role"] in ("leader", "voter") for member in members)
+
+    wait_until(lambda: all(count_voters(node) >= count for node in nodes), f"{count} nodes vote")
 
 
 def create_keyspace(session: Session, name: str, replication_factor: int = 3) -> None:

@@ -1,14 +1,12 @@
 """Peak resident memory stays within 105% of memory_per_core plus 32 MiB."""
 
 import os
-import re
 import resource
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
-from pathlib import Path
 
 import pytest
 from cassandra import InvalidRequest
@@ -34,6 +32,7 @@ from harness.frames import (
     prepare_statement,
 )
 from harness.known_issues import assert_promise, expect_failure
+from harness.memory import assert_memory_promise, check_peak_memory
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
 
@@ -47,27 +46,6 @@ OPTIONS = ClusterOptions(
 ABSENT_KEY = 999
 INVALID_ERROR = 0x2200
 OVERLOADED_ERROR = 0x1001
-
-
-def measure_peak_excess(node: Node) -> float | None:
-    """Returns the bytes above the limit, or None in a sanitizer build, which has no budget."""
-    if node.sum_metric("widecore_process_allocated_bytes") == 0:
-        return None
-    status = Path(f"/proc/{node.get_pid()}/status").read_text()
-    [peak_kib] = re.findall(r"VmHWM:\s*(\d+)", status)
-    print(f"peak resident memory: {int(peak_kib) // 1024} MiB")
-    return int(peak_kib) * 1024 - (1.05 * node.sum_metric("widecore_memory_budget_bytes") + 2**25)
-
-
-def check_peak_memory(node: Node) -> None:
-    assert (measure_peak_excess(node) or 0) <= 0
-
-
-def assert_memory_promise(node: Node) -> None:
-    excess_bytes = measure_peak_excess(node)
-    if excess_bytes is None:
-        pytest.skip("a sanitizer build has no memory budget")
-    assert_promise(excess_bytes <= 0, f"the peak exceeds the limit by {excess_bytes} bytes")
 
 
 def raise_descriptor_limit() -> None:

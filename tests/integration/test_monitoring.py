@@ -23,7 +23,9 @@ from harness.cluster import (
     LocalCluster,
     wait_until,
 )
+from harness.known_issues import assert_promise, expect_failure
 from harness.load import create_records_table, find_wrong_keys, write_records
+from harness.queries import create_tables, try_statements
 
 PROMETHEUS = REPOSITORY_ROOT / "build/prometheus/usr/bin/prometheus"
 ALERT_RULES = REPOSITORY_ROOT / "monitoring/alerts.yaml"
@@ -86,6 +88,25 @@ def test_panels_have_data_and_alerts_follow_a_failure(
     wait_until(lambda: expected_alerts <= get_active_alerts(), "the alerts are pending")
     [group] = prometheus.fetch_data("rules")["groups"]
     assert {rule["health"] for rule in group["rules"]} == {"ok"}
+
+
+@expect_failure("the alert's metric counts omitted keys")
+def test_partial_results_raise_no_critical_alert(
+    cluster: LocalCluster, prometheus: Prometheus
+) -> None:
+    coordinator, _, peer = cluster.nodes
+    create_tables(coordinator, 1, "t (k int PRIMARY KEY)")
+    peer.kill_process()
+    keys = ", ".join(map(str, range(300)))
+    query = f"SELECT * FROM ks.t WHERE k IN ({keys}) USING TIMEOUT 30s ALLOW PARTIAL RESULTS"
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        assert try_statements(coordinator, [query]) == []
+        names = [
+            alert["labels"]["alertname"] for alert in prometheus.fetch_data("alerts")["alerts"]
+        ]
+        assert_promise("WidecoreRequestsFailing" not in names, "no request has failed")
+        time.sleep(0.1)
 
 
 def test_slow_request_log_names_a_paused_peer(cluster: LocalCluster) -> None:
