@@ -3,6 +3,7 @@
 #include "cql/term/aggregate.h"
 #include "cql/term/functions.h"
 #include "cql/value/value_order.h"
+#include "model/cql_value.h"
 
 namespace widecore::cql {
 namespace {
@@ -94,14 +95,22 @@ Result<Value> select_member(const Term& call, Arguments arguments, EvaluationCon
   const CqlType& type = call.operands[0].type;
   const bool has_key = type.is_collection();
   size_t index = call.index;
-  const ElementList elements = split_elements(type, arguments[0].get_bytes());
+  Value member;
   if (has_key) {
+    const ElementList elements = split_elements(type, arguments[0].get_bytes());
     ASSIGN_OR_RETURN(const KeySearchResult result,
                      search_key(type, elements, arguments.back().get_bytes(), context));
     if (!result.is_found) return Value();
     index = result.index;
+    member = elements[(index + 1) * type.parameters.size() - 1];
+  } else {
+    // `type` may lack its fields, and the value may end before the selected one.
+    ByteReader reader(arguments[0].get_bytes());
+    for (size_t position = 0; position <= index && !reader.is_at_end(); ++position) {
+      const std::optional<Bytes> field = read_element(reader);
+      if (position == index && field) member = *field;
+    }
   }
-  const Value member = elements[has_key ? (index + 1) * type.parameters.size() - 1 : index];
   if (member.is_null() || arguments.size() == (has_key ? 2 : 1)) return member;
   const CqlType& attribute_type = call.operands[1].type;
   if (attribute_type.is_native()) return arguments[1];

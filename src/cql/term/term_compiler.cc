@@ -83,20 +83,21 @@ Result<const ColumnSchema*> TermCompiler::find_column(std::string_view name) con
                             table_.keyspace, table_.name);
 }
 
-Term TermCompiler::compile_column(const ColumnSchema& column, Attribute attribute) {
+Term TermCompiler::make_input_term(RowInput input, CqlType type) {
   ++term_count_;
-  const RowInput input{&column, attribute};
   const size_t index = std::ranges::find(inputs_, input) - inputs_.begin();
   if (index == inputs_.size()) inputs_.push_back(input);
-  CqlType type = column.type;
-  if (attribute != Attribute::value) {
-    type = {attribute == Attribute::ttl ? TypeKind::int32 : TypeKind::bigint};
-    if (column.type.is_multi_cell() && attribute != Attribute::max_write_time) {
-      type = make_list_type(std::move(type), /*is_frozen=*/true);
-    }
-  }
   return {
       .kind = Term::Kind::input, .index = static_cast<uint32_t>(index), .type = std::move(type)};
+}
+
+Term TermCompiler::compile_column(const ColumnSchema& column, Attribute attribute) {
+  if (attribute == Attribute::value) return make_input_term({&column, attribute}, column.type);
+  CqlType type{attribute == Attribute::ttl ? TypeKind::int32 : TypeKind::bigint};
+  if (column.type.is_multi_cell() && attribute != Attribute::max_write_time) {
+    type = make_list_type(std::move(type), /*is_frozen=*/true);
+  }
+  return make_input_term({&column, attribute}, std::move(type));
 }
 
 Result<std::optional<Term>> TermCompiler::compile_optional_term(
@@ -288,7 +289,18 @@ Result<Term> TermCompiler::compile_cast(const Expression& expression) {
 
 Result<Term> TermCompiler::compile_member_selection(const Expression& expression) {
   Term call = make_call_term(select_member, {}, {});
-  ASSIGN_OR_RETURN(call.operands.emplace_back(), compile_selector(expression.operands[0]));
+  const Expression& operand = expression.operands[0];
+  if (expression.kind == ExpressionKind::field && operand.kind == ExpressionKind::column) {
+    ASSIGN_OR_RETURN(const ColumnSchema* column, find_column(operand.text));
+    if (const std::optional<size_t> index = column->type.find_field(expression.text)) {
+      // With a copy of the user type for each field, a plan would grow quadratically.
+      call.operands.push_back(make_input_term({column, Attribute::value}, {TypeKind::user_type}));
+      call.type = column->type.parameters[*index];
+      call.index = *index;
+      return call;
+    }
+  }
+  ASSIGN_OR_RETURN(call.operands.emplace_back(), compile_selector(operand));
   const CqlType type = call.operands[0].type;
   if (expression.kind == ExpressionKind::field) {
     const std::optional<size_t> index = type.find_field(expression.text);

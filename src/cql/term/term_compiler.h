@@ -87,6 +87,7 @@ class TermCompiler {
   Result<Term> compile_operand(const Expression& expression,
                                std::optional<TypeKind> preferred_kind);
   Result<Term> compile_cast(const Expression& expression);
+  Term make_input_term(RowInput input, CqlType type);
   Result<Term> compile_member_selection(const Expression& expression);
   Result<Term> compile_call(const Expression& expression);
   Result<Term> compile_native_call(const Expression& expression, std::string_view name);
