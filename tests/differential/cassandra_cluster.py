@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -39,8 +40,9 @@ class CassandraCluster:
 
     def take_snapshots(self, keyspace: str, table: str) -> dict[str, Path]:
         """Returns the directory of each node's snapshot, by its address."""
-        self.run_nodetool("snapshot", "--tag", "migration", "--table", table, keyspace)
-        pattern = f"data/{keyspace}/{table}-*/snapshots/migration"
+        tag = uuid.uuid4().hex
+        self.run_nodetool("snapshot", "--tag", tag, "--table", table, keyspace)
+        pattern = f"data/{keyspace}/{table}-*/snapshots/{tag}"
         return {
             address: next(self.directory.glob(f"node{number}/{pattern}"))
             for number, address in enumerate(self.addresses, start=1)

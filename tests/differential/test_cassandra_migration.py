@@ -4,36 +4,37 @@ import json
 import os
 import secrets
 import shutil
+import socket
+import struct
+import subprocess
 import threading
 import time
-import uuid
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
 import pytest
-from cassandra import ConsistencyLevel
 from cassandra.auth import PlainTextAuthProvider
-from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, Session
 
 from differential.cassandra_cluster import (
-    CassandraCluster,
     requires_cassandra,
-    run_cassandra,
-    run_cassandra_script,
 )
-from harness.certificates import write_secret
+from differential.cassandra_migration import Migration, Snapshots, open_migration
+from harness.certificates import create_certificate, create_node_certificate, write_secret
 from harness.cluster import (
+    BINARY,
     ClusterOptions,
     LocalCluster,
     create_keyspace,
+    run_cluster,
     run_widecore,
     select_rows,
     wait_until,
 )
+from harness.frames import Frame, Opcode, RawConnection, make_query_frame
 from harness.migration import (
     CLUSTERING_VALUES,
     check_equal_events,
@@ -44,61 +45,11 @@ from harness.migration import (
     list_table_options,
     run_interrupted_migration,
 )
+from harness.rewriting_proxy import run_rewriting_proxy
 
 pytestmark = requires_cassandra
+MODIFIED_UTF8 = bytes.fromhex("eda0bdedb880")  # Only Cassandra accepts it as text.
 NESTED_SET = "frozen<tuple<frozen<set<int>>>>"
-Snapshots = Mapping[str, Path]
-
-
-@dataclass(frozen=True)
-class Migration:
-    """Moves the table `events` between the current keyspaces of two sessions."""
-
-    cassandra: CassandraCluster
-    source: Session
-    target: Session
-    reader_directory: Path
-    directory: Path
-    import_options: tuple[str, ...] = ()
-
-    def execute_in_both(self, *statements: str) -> None:
-        for statement in statements:
-            self.source.execute(statement)
-            self.target.execute(statement)
-
-    def take_snapshots(self) -> dict[str, Path]:
-        return self.cassandra.take_snapshots(self.source.keyspace, "events")
-
-    def list_import_arguments(self, snapshots: Snapshots) -> list[str]:
-        return [
-            "import",
-            *list_table_options(self.source, self.target, self.directory),
-            *self.import_options,
-            f"--reader-directory={self.reader_directory}",
-            *(f"--snapshot={address}={path}" for address, path in snapshots.items()),
-        ]
-
-    def run_import(self, snapshots: Snapshots, *options: str) -> None:
-        run_widecore("migrate", *self.list_import_arguments(snapshots), *options)
-
-    def check_import_is_refused(self, snapshots: Snapshots, message: str) -> None:
-        result = run_widecore("migrate", *self.list_import_arguments(snapshots), check=False)
-        assert result.returncode == 1 and message in result.stderr, result.stderr
-        assert select_rows(self.target, "SELECT * FROM events") == []
-
-    def check_both_tables(self, expected_rows: list[tuple[object, ...]]) -> None:
-        assert select_rows(self.source, "SELECT * FROM events") == expected_rows
-        assert select_rows(self.target, "SELECT * FROM events") == expected_rows
-
-    def create_keyspaces(self) -> None:
-        create_keyspace(self.source, f"test_{uuid.uuid4().hex}", replication_factor=2)
-        create_keyspace(self.target, self.source.keyspace)
-
-    def set_source_replication_factor(self, replication_factor: int) -> None:
-        self.source.execute(
-            f"ALTER KEYSPACE {self.source.keyspace} WITH replication ="
-            f" {{'class': 'NetworkTopologyStrategy', 'datacenter1': {replication_factor}}}"
-        )
 
 
 @pytest.fixture(scope="module")
@@ -106,14 +57,8 @@ def shared_migration(
     shared_cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[Migration]:
     directory = tmp_path_factory.mktemp("migration")
-    run_cassandra_script("build-reader", "--directory", directory / "reader")
-    profile = ExecutionProfile(consistency_level=ConsistencyLevel.ALL, request_timeout=60)
-    with (
-        run_cassandra(directory, 2, "--sstable-formats", "big,bti", "--heap", "1G") as cassandra,
-        Cluster(cassandra.addresses, execution_profiles={EXEC_PROFILE_DEFAULT: profile}) as driver,
-    ):
-        target = shared_cluster.open_session()
-        yield Migration(cassandra, driver.connect(), target, directory / "reader", directory)
+    with open_migration(shared_cluster.open_session(), directory) as migration:
+        yield migration
 
 
 @pytest.fixture
@@ -244,6 +189,172 @@ def test_repeated_imports_keep_each_list_element_once(migration: Migration) -> N
     migration.check_both_tables([(1, [0, 6, 7, 8, 2, 4, 5, 9])])
 
 
+def test_import_keeps_a_value_whose_ttl_a_dual_write_has_extended(migration: Migration) -> None:
+    migration.source.execute("CREATE TYPE point (x int)")
+    migration.target.execute("CREATE TYPE point (x int)")
+    migration.execute_in_both(
+        "CREATE TABLE events (p int PRIMARY KEY, v int, m map<int, int>, u point)"
+    )
+    insert = "INSERT INTO events (p, v, m, u) VALUES (1, 2, {3: 4}, {x: 5}) USING TIMESTAMP 10"
+    migration.execute_in_both(f"{insert} AND TTL 1")
+    snapshots = migration.take_snapshots()
+    wait_until(lambda: not select_rows(migration.source, "SELECT * FROM events"), "the TTL ends")
+    migration.execute_in_both(f"{insert} AND TTL 9000")
+    migration.run_import(snapshots)
+    migration.check_both_tables([(1, {3: 4}, (5,), 2)])
+
+
+def test_import_keeps_the_list_elements_of_conditional_writes(migration: Migration) -> None:
+    migration.execute_in_both("CREATE TABLE events (p int PRIMARY KEY, l list<int>)")
+    for statement in (
+        f"INSERT INTO events (p, l) VALUES (1, {list(range(300))}) IF NOT EXISTS",
+        "UPDATE events SET l = l + [302, 301] WHERE p = 1 IF EXISTS",
+        "UPDATE events SET l = [-1, -2] + l WHERE p = 1 IF EXISTS",
+        "DELETE l[2] FROM events WHERE p = 1",
+    ):
+        migration.source.execute(statement)
+    migration.run_import(migration.take_snapshots(), "--source-is-read-only")
+    migration.check_both_tables([(1, [-1, -2, *range(1, 300), 302, 301])])
+
+
+def execute_with_value(migration: Migration, text: str, value: bytes) -> None:
+    """The driver would refuse to encode `value`."""
+    text = text.replace("events", f"{migration.source.keyspace}.events")
+    with RawConnection(migration.cassandra.addresses[0]) as connection:
+        connection.send_startup()
+        response = connection.exchange_frame(make_query_frame(text, level="ALL", values=[value]))
+    assert response.opcode == Opcode.RESULT, response
+
+
+def test_import_names_every_unwritable_row_before_its_first_write(migration: Migration) -> None:
+    migration.execute_in_both(
+        "CREATE TABLE events (p int PRIMARY KEY, t time, b blob, s set<text>)"
+    )
+    source = migration.source
+    execute_statements(source, (f"INSERT INTO events (p) VALUES ({p})" for p in range(100)))
+    midnight = struct.pack(">q", 86_400 * 10**9)
+    source.execute(f"UPDATE events USING TIMESTAMP {time.time_ns()} SET b = 0x00 WHERE p = 1")
+    source.execute(f"DELETE FROM events USING TIMESTAMP {2**63 - 1} WHERE p = 100")
+    execute_with_value(migration, "UPDATE events SET t = ? WHERE p = 2", midnight)
+    execute_with_value(migration, "UPDATE events SET b = ? WHERE p = 3", bytes(5 << 20))
+    # These have no effect in the target.
+    execute_with_value(migration, "UPDATE events USING TTL 1 SET t = ? WHERE p = 4", midnight)
+    execute_with_value(migration, "DELETE s[?] FROM events WHERE p = 5", MODIFIED_UTF8)
+    query = "SELECT ttl(t) FROM events WHERE p = 4"
+    wait_until(lambda: select_rows(source, query) == [(None,)], "the TTL has ended")
+    snapshots = migration.take_snapshots()
+    for message in (
+        'row {"p": 1} has the timestamp',
+        'row {"p": 100} has the timestamp',
+        'row {"p": 2} has in column t an invalid time',
+        'row {"p": 3} has 5242880 bytes in column b',
+        "because 4 rows",
+    ):
+        migration.check_import_is_refused(snapshots, message)
+    migration.run_import(snapshots, "--skip-unwritable")
+    rows = select_rows(migration.target, "SELECT * FROM events")
+    assert sorted(rows) == [(p, None, None, None) for p in range(100)]
+
+
+def test_deleting_an_invalid_key_in_the_source_allows_the_import(migration: Migration) -> None:
+    migration.execute_in_both("CREATE TABLE events (p int, c text, PRIMARY KEY (p, c))")
+    migration.source.execute("INSERT INTO events (p, c) VALUES (1, 'a')")
+    execute_with_value(migration, "INSERT INTO events (p, c) VALUES (1, ?)", MODIFIED_UTF8)
+    message = f'row {{"p": 1, "c": 0x{MODIFIED_UTF8.hex()}}} has a key that is not valid'
+    migration.check_import_is_refused(migration.take_snapshots(), message)
+    execute_with_value(migration, "DELETE FROM events WHERE p = 1 AND c = ?", MODIFIED_UTF8)
+    migration.run_import(migration.take_snapshots())
+    migration.check_both_tables([(1, "a")])
+
+
+def test_import_writes_a_row_that_is_larger_than_one_write(migration: Migration) -> None:
+    migration.execute_in_both("CREATE TABLE events (p int PRIMARY KEY, a blob, b blob, c blob)")
+    insert = migration.source.prepare("INSERT INTO events (p, a, b, c) VALUES (1, ?, ?, ?)")
+    values = [Random(seed).randbytes(3 << 19) for seed in range(3)]
+    migration.source.execute(insert, values)
+    migration.run_import(migration.take_snapshots())
+    migration.check_both_tables([(1, *values)])
+
+
+def test_no_command_ignores_a_row_with_a_null_clustering_value(migration: Migration) -> None:
+    definition = "CREATE TABLE events (p int, a int, b int, v int, PRIMARY KEY (p, a, b))"
+    migration.source.execute(f"{definition} WITH COMPACT STORAGE")
+    migration.target.execute(definition)
+    migration.source.execute("INSERT INTO events (p, a, b, v) VALUES (1, 2, 3, 4)")
+    migration.source.execute("INSERT INTO events (p, a, v) VALUES (1, 2, 5)")
+    key = '{"p": 1, "a": 2, "b": null}'
+    migration.check_import_is_refused(migration.take_snapshots(), key)
+    options = list_table_options(migration.source, migration.target, migration.directory)
+    copy = ("migrate", "copy", *options, "--source-is-read-only", "--row-markers=none")
+    result = run_widecore(*copy, check=False)
+    assert result.returncode == 1 and f"row {key} has a null" in result.stderr
+    assert select_rows(migration.target, "SELECT * FROM events") == []
+    run_widecore(*copy, "--skip-unwritable")
+    result = run_widecore("migrate", "compare", *options, check=False)
+    assert result.returncode == 1 and f"{key}: has a null" in result.stdout
+    assert " 1 differ" in result.stdout
+
+
+def test_import_refuses_exchanged_snapshots(migration: Migration) -> None:
+    migration.set_source_replication_factor(1)
+    migration.execute_in_both("CREATE TABLE events (p int PRIMARY KEY)")
+    execute_statements(migration.source, (f"INSERT INTO events (p) VALUES ({p})" for p in range(9)))
+    snapshots = migration.take_snapshots()
+    exchanged_snapshots = dict(zip(snapshots, reversed(snapshots.values()), strict=True))
+    migration.check_import_is_refused(exchanged_snapshots, "correct the addresses of --snapshot")
+
+
+def test_reader_exits_if_its_caller_leaves_a_response_unread(migration: Migration) -> None:
+    caller, reader = socket.socketpair()
+    command = ["java", "-jar", str(migration.reader_directory / "sstable-reader.jar")]
+    with (
+        caller,
+        reader,
+        subprocess.Popen(command, stdin=reader.fileno(), stdout=reader.fileno()) as process,
+    ):
+        try:
+            # It answers this request for a page with an error.
+            caller.sendall(struct.pack(">iBqqiB", 22, 2, 0, 1, 1, 1))
+            assert caller.recv(1, socket.MSG_PEEK)
+            caller.close()
+            assert process.wait(timeout=60) == 0
+        finally:
+            process.kill()
+
+
+def test_import_uses_tls_only_for_the_admin_api(migration: Migration) -> None:
+    directory, password = migration.directory, secrets.token_hex(8)
+    settings = {
+        "superuser_password_file": write_secret(directory / "password", password),
+        "internode_tls": "true",
+        "tls_certificate_file": directory / "node.pem",
+        "tls_key_file": directory / "node.key",
+        "tls_ca_file": directory / "ca.pem",
+    }
+
+    def create_certificates(cluster: LocalCluster) -> None:
+        create_certificate(directory, "ca")
+        create_node_certificate(directory, [cluster.nodes[0].address])
+
+    options = ClusterOptions(node_count=1, cores_per_node=1, settings=settings)
+    with run_cluster(directory / "cluster", options, create_certificates) as cluster:
+        migration = replace(
+            migration,
+            target=cluster.open_session(auth_provider=PlainTextAuthProvider("admin", password)),
+            import_options=(
+                "--target-username=admin",
+                f"--target-password-file={directory}/password",
+            ),
+        )
+        create_keyspace(migration.target, "ks", replication_factor=1)
+        migration.execute_in_both("CREATE TABLE events (p int PRIMARY KEY)")
+        migration.source.execute("INSERT INTO events (p) VALUES (1)")
+        snapshots = migration.take_snapshots()
+        migration.check_import_is_refused(snapshots, "--target-admin-tls-ca-file")
+        migration.run_import(snapshots, f"--target-admin-tls-ca-file={directory / 'ca.pem'}")
+        migration.check_both_tables([(1,)])
+
+
 def test_import_omits_the_rows_of_a_former_replica(migration: Migration) -> None:
     migration.execute_in_both("CREATE TABLE events (p int PRIMARY KEY) WITH gc_grace_seconds = 0")
     execute_statements(migration.source, (f"INSERT INTO events (p) VALUES ({p})" for p in range(9)))
@@ -356,7 +467,7 @@ def test_purge_hold_protects_the_deletions_after_the_snapshots(
     delete_and_compact()
     assert node.sum_metric("widecore_purge_floor_raises_total") > 0
     for _ in range(2):
-        migration.check_import_is_refused(snapshots, "may have purged deletions")
+        migration.check_import_is_refused(snapshots, "these snapshots would return deleted data")
 
 
 def test_copy_from_cassandra(migration: Migration) -> None:
@@ -365,6 +476,42 @@ def test_copy_from_cassandra(migration: Migration) -> None:
 
 def test_copy_to_cassandra(migration: Migration) -> None:
     check_interrupted_copy(migration.target, migration.source, migration.directory)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_delayed_write_to_cassandra_duplicates_no_list(
+    migration: Migration, is_killed: bool
+) -> None:
+    """The first two attempts of the write apply after the copy has ended."""
+    migration.execute_in_both("CREATE TABLE events (p int PRIMARY KEY, l list<int>)")
+    migration.target.execute("INSERT INTO events (p, l) VALUES (1, [1, 2, 3])")
+    address = migration.cassandra.addresses[0]
+    delayed_frames: list[Frame] = []
+    processes: list[subprocess.Popen[bytes]] = []
+
+    def delay_write(frame: Frame) -> bool:
+        if frame.opcode != Opcode.BATCH or len(delayed_frames) == 2:
+            return False
+        delayed_frames.append(frame)
+        if is_killed:
+            processes[-1].kill()
+        return True
+
+    options = list_table_options(migration.target, migration.source, migration.directory)
+    with run_rewriting_proxy(address, {}, intercept_request=delay_write) as port:
+        command = [str(BINARY), "migrate", "copy", *options, f"--target-port={port}"]
+        for _ in range(3 if is_killed else 1):
+            processes.append(
+                subprocess.Popen([*command, "--source-is-read-only", "--row-markers=all"])
+            )
+            processes[-1].wait()
+    assert processes[-1].returncode == 0 and len(delayed_frames) == 2
+    migration.check_both_tables([(1, [1, 2, 3])])
+    with RawConnection(address) as connection:
+        connection.send_startup()
+        for frame in reversed(delayed_frames):
+            assert connection.exchange_frame(frame).opcode == Opcode.RESULT
+            migration.check_both_tables([(1, [1, 2, 3])])
 
 
 def test_copy_to_cassandra_refuses_a_set_inside_a_key(migration: Migration) -> None:

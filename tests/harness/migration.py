@@ -110,11 +110,11 @@ def list_table_options(source: Session, target: Session, directory: Path) -> lis
     ]
 
 
-def run_interrupted_migration(*arguments: str) -> None:
+def run_interrupted_migration(*arguments: str) -> subprocess.CompletedProcess[str]:
     """Kills the command once it has made progress, and runs it again to its end."""
     command = [str(BINARY), "migrate", *arguments, "--page-size=3"]
     with subprocess.Popen(
-        [*command, "--max-rows-per-second=20"], stderr=subprocess.PIPE, text=True
+        [*command, "--max-rows-per-second=80"], stderr=subprocess.PIPE, text=True
     ) as process:
         assert process.stderr is not None
         progress = next(line for line in process.stderr if " s left" in line or "error" in line)
@@ -123,6 +123,7 @@ def run_interrupted_migration(*arguments: str) -> None:
     result = run_widecore(*command[1:], "--max-rows-per-second=2000")
     resumed_percent = float(result.stderr.removeprefix("Resuming at ").partition("%")[0])
     assert resumed_percent >= float(progress.partition("%")[0])
+    return result
 
 
 def check_interrupted_copy(source: Session, target: Session, directory: Path) -> None:
@@ -134,8 +135,10 @@ def check_interrupted_copy(source: Session, target: Session, directory: Path) ->
     execute_statements(source, generate_history(Random(0), partition_count, range(1000, 3000)))
     options = list_table_options(source, target, directory)
     copy_arguments = ("copy", *options, "--source-is-read-only", "--row-markers=all")
-    run_interrupted_migration(*copy_arguments)
+    output = run_interrupted_migration(*copy_arguments).stdout
     assert not (directory / "checkpoint").exists()
-    assert " 0 differ, 0 changed" in run_widecore("migrate", "compare", *options).stdout
+    # The second copy restores such timestamps.
+    flags = ["--ignore-timestamps"] if "with slightly lower timestamps" in output else []
+    assert " 0 differ, 0 changed" in run_widecore("migrate", "compare", *options, *flags).stdout
     run_widecore("migrate", *copy_arguments)
     check_equal_events(source, target, min_row_count=partition_count)

@@ -3,7 +3,7 @@
 import socket
 import socketserver
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 
 from harness.frames import CQL_PORT, HEADER, Frame, Opcode
@@ -14,6 +14,7 @@ def relay_frames(
     receiver: socket.socket,
     replacements: Mapping[bytes, bytes],
     oversized_marker: bytes | None = None,
+    intercept_frame: Callable[[Frame], bool] = lambda _: False,
 ) -> None:
     with suppress(OSError), sender.makefile("rb") as reader:
         receiver.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -28,18 +29,25 @@ def relay_frames(
                 break
             for old, new in replacements.items():
                 body = body.replace(old, new)
-            receiver.sendall(Frame(opcode, body, stream, flags, version).encode())
+            frame = Frame(opcode, body, stream, flags, version)
+            if intercept_frame(frame):
+                break
+            receiver.sendall(frame.encode())
     with suppress(OSError):
         receiver.shutdown(socket.SHUT_RDWR)
 
 
 @contextmanager
 def run_rewriting_proxy(
-    address: str, replacements: Mapping[bytes, bytes], oversized_marker: bytes | None = None
+    address: str,
+    replacements: Mapping[bytes, bytes],
+    oversized_marker: bytes | None = None,
+    intercept_request: Callable[[Frame], bool] = lambda _: False,
 ) -> Iterator[int]:
     """Yields a port of `address`. `replacements` apply to the frame bodies of both directions.
 
     A response that contains `oversized_marker` is replaced by the header of a 300 MB frame.
+    A request for which `intercept_request` returns true is not relayed, and ends its connection.
     """
 
     class Handler(socketserver.BaseRequestHandler):
@@ -48,7 +56,7 @@ def run_rewriting_proxy(
                 arguments = (node, self.request, replacements, oversized_marker)
                 thread = threading.Thread(target=relay_frames, args=arguments)
                 thread.start()
-                relay_frames(self.request, node, replacements)
+                relay_frames(self.request, node, replacements, None, intercept_request)
                 thread.join()
 
     with socketserver.ThreadingTCPServer((address, 0), Handler) as server:

@@ -2,7 +2,8 @@
 
 import struct
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from uuid import UUID, uuid4
 
@@ -12,6 +13,7 @@ from cassandra.cluster import Session
 
 from harness.cluster import (
     BINARY,
+    ClusterOptions,
     LocalCluster,
     create_keyspace,
     run_widecore,
@@ -20,8 +22,7 @@ from harness.cluster import (
 )
 from harness.formats import replace_checksummed_bytes
 from harness.frames import encode_bytes
-from harness.known_issues import assert_promise, expect_failure
-from harness.migration import check_interrupted_copy
+from harness.migration import check_interrupted_copy, execute_statements, list_table_options
 from harness.rewriting_proxy import run_rewriting_proxy
 
 
@@ -60,17 +61,19 @@ def test_copy_resumes_after_a_kill(
 
 
 def test_copy_starts_again_after_a_truncate_of_the_target(session: Session, tmp_path: Path) -> None:
-    create_tables(session, "v int")
+    create_tables(session, "v text")
     for p in range(20):
-        session.execute(f"INSERT INTO old (p, v) VALUES ({p}, 0)")
-    # With a default TTL, a row without values stops the copy in the last of the ranges.
-    session.execute("ALTER TABLE old WITH default_time_to_live = 5000")
+        session.execute(f"INSERT INTO old (p, v) VALUES ({p}, '')")
+    # The proxy makes a value invalid, which stops the copy in the last of the ranges.
     last_key = select_rows(session, "SELECT p FROM old")[-1][0]
-    session.execute(f"DELETE v FROM old WHERE p = {last_key}")
-    assert "resumes from" in run_migrate(session, "copy", tmp_path, "--scans=1").stderr
-    assert "Resuming" in run_migrate(session, "copy", tmp_path, "--scans=1").stderr
+    session.execute(f"UPDATE old SET v = 'last value' WHERE p = {last_key}")
+    replacements = {b"last value": b"last\xffvalue"}
+    with run_rewriting_proxy(session.cluster.contact_points[0], replacements) as port:
+        options = ("--scans=1", f"--target-port={port}")
+        errors = run_migrate(session, "copy", tmp_path, *options).stderr
+        assert "resumes from" in errors and f'row {{"p": {last_key}}}' in errors
+        assert "Resuming" in run_migrate(session, "copy", tmp_path, *options).stderr
     session.execute("TRUNCATE new")
-    session.execute("ALTER TABLE old WITH default_time_to_live = 0")
     assert run_migrate(session, "copy", tmp_path).returncode == 0
     assert select_rows(session, "SELECT * FROM new") == select_rows(session, "SELECT * FROM old")
 
@@ -123,7 +126,13 @@ def test_compare_reports_each_kind_of_difference(session: Session, tmp_path: Pat
     result = run_migrate(session, "compare", tmp_path, "--max-differences=2", "--scans=256")
     assert result.returncode == 1 and "more than --max-differences=2" in result.stderr
     assert "belongs to another command" in run_migrate(session, "copy", tmp_path).stderr
-    assert "or flags" in run_migrate(session, "compare", tmp_path, "--ignore-timestamps").stderr
+    for flag in (
+        "--ignore-timestamps",
+        "--ttl-tolerance=3600",
+        "--source-consistency=ALL",
+        "--target-consistency=LOCAL_ONE",
+    ):
+        assert "or flags" in run_migrate(session, "compare", tmp_path, flag).stderr
     result = run_migrate(session, "compare", tmp_path, "--scans=256")
     assert result.returncode == 1 and "Resuming" in result.stderr
     assert sorted(result.stdout.splitlines()[:-1]) == [
@@ -133,6 +142,76 @@ def test_compare_reports_each_kind_of_difference(session: Session, tmp_path: Pat
         '{"p": 4}: different TTL of v',
         '{"p": 6}: only in the target',
     ]
+
+
+@pytest.mark.parametrize(
+    ("target_using", "difference"),
+    [("TIMESTAMP 1 AND TTL 0", "TTL"), ("TIMESTAMP 2 AND TTL 3600", "timestamp")],
+)
+def test_compare_checks_each_element_of_a_list(
+    session: Session, tmp_path: Path, target_using: str, difference: str
+) -> None:
+    create_tables(session, "l list<int>")
+    for table, using in (("old", "TIMESTAMP 1 AND TTL 3600"), ("new", target_using)):
+        session.execute(f"UPDATE {table} USING {using} SET l += [1] WHERE p = 1")
+        session.execute(f"UPDATE {table} USING TIMESTAMP 3 SET l += [2] WHERE p = 1")
+    result = run_migrate(session, "compare", tmp_path)
+    assert result.returncode == 1 and f'{{"p": 1}}: different {difference} of l' in result.stdout
+
+
+def test_copy_names_every_unwritable_row_before_its_first_write(
+    session: Session, tmp_path: Path
+) -> None:
+    create_tables(session, "v int")
+    execute_statements(session, (f"UPDATE old SET v = 1 WHERE p = {p}" for p in range(100)))
+    execute_statements(session, (f"INSERT INTO old (p) VALUES ({p})" for p in (-1, -2)))
+    result = run_migrate(session, "copy", tmp_path, row_markers="none")
+    assert result.returncode == 1 and select_rows(session, "SELECT * FROM new") == []
+    assert 'row {"p": -1} has' in result.stderr and 'row {"p": -2} has' in result.stderr
+    result = run_migrate(session, "copy", tmp_path, "--skip-unwritable", row_markers="none")
+    assert result.returncode == 0 and result.stdout.count("Skipped data: row") == 2
+    assert sorted(select_rows(session, "SELECT p FROM new")) == [(p,) for p in range(100)]
+
+
+@pytest.mark.parametrize(
+    ("column", "assignment"), [("l list<int>", "SET l = [1]"), ("v int", "AND TTL 9000 SET v = 1")]
+)
+def test_copy_holds_the_floor_of_a_target_with_a_short_grace_period(
+    session: Session, tmp_path: Path, column: str, assignment: str
+) -> None:
+    create_tables(session, column)
+    session.execute(f"UPDATE old USING TIMESTAMP 10 {assignment} WHERE p = 1")
+    assert run_migrate(session, "copy", tmp_path, "--target-http-port=1").returncode == 0
+    session.execute("TRUNCATE new")
+    session.execute("ALTER TABLE new WITH gc_grace_seconds = 0")
+    result = run_migrate(session, "copy", tmp_path, "--target-http-port=1")
+    assert result.returncode == 1 and "or set gc_grace_seconds = 864000" in result.stderr
+    assert select_rows(session, "SELECT * FROM new") == []
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+
+
+def test_tombstones_of_copied_lists_raise_no_floor(
+    start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
+) -> None:
+    settings = {"purge_margin_s": 1}
+    cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1, settings=settings))
+    [node], session = cluster.nodes, cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    create_tables(session, "l list<int>")
+    session.execute("ALTER TABLE new WITH gc_grace_seconds = 0")
+    for p in (1, 2):
+        session.execute(f"INSERT INTO old (p, l) VALUES ({p}, [1]) USING TIMESTAMP {p * 10**9}")
+    assert run_migrate(session, "copy", tmp_path).returncode == 0
+    node.run_admin_command("flush")
+    min_horizon = time.time() + 5
+    wait_until(
+        lambda: (
+            0 < node.sum_metric("widecore_purge_horizon_age_seconds") < time.time() - min_horizon
+        ),
+        "the horizon has passed the tombstones",
+    )
+    result = run_migrate(session, "copy", tmp_path)
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize(
@@ -305,6 +384,32 @@ def test_copy_refuses_a_nested_type_with_another_field_order(
     assert result.returncode == 1 and "the fields of type counts differ" in result.stderr
 
 
+@pytest.mark.parametrize(("primary_key", "is_refused"), [("k, p", True), ("p, k", False)])
+def test_only_a_partition_key_needs_the_same_number_of_fields(
+    shared_cluster: LocalCluster, tmp_path: Path, primary_key: str, is_refused: bool
+) -> None:
+    source, target = shared_cluster.open_session(), shared_cluster.open_session()
+    for session, fields in ((source, "a int"), (target, "a int, b int")):
+        create_keyspace(session, f"test_{uuid4().hex}")
+        session.execute(f"CREATE TYPE part ({fields})")
+        session.execute(
+            "CREATE TABLE events (p int, k frozen<tuple<part>>, s set<frozen<part>>,"
+            f" PRIMARY KEY ({primary_key}))"
+        )
+    source.execute("INSERT INTO events (p, k, s) VALUES (1, ({a: 1}), {{a: 1}})")
+    result = run_widecore(
+        *("migrate", "copy", *list_table_options(source, target, tmp_path)),
+        *("--source-is-read-only", "--row-markers=all"),
+        check=False,
+    )
+    if is_refused:
+        assert result.returncode == 1 and "the fields of type part differ" in result.stderr
+        return
+    row = "WHERE p = 1 AND k = ({a: 1})"
+    target.execute(f"UPDATE events SET s -= {{{{a: 1}}}} {row}")
+    assert select_rows(target, f"SELECT p, s FROM events {row}") == [(1, None)]
+
+
 @pytest.fixture
 def unsorted_source(session: Session) -> Iterator[str]:
     """The option for a source whose lists appear as sets, which are unsorted as on Cassandra."""
@@ -346,7 +451,6 @@ def test_compare_ignores_the_order_of_a_nested_set(
     ]
 
 
-@expect_failure("the checkpoint does not pass a row that waits for the final scan of the source")
 def test_compare_resumes_with_unsorted_partition_keys(
     session: Session, tmp_path: Path, unsorted_source: str
 ) -> None:
@@ -358,12 +462,15 @@ def test_compare_resumes_with_unsorted_partition_keys(
     # The second difference stops the comparison near the end of the ring.
     for (p,) in select_rows(session, "SELECT p FROM old")[-2:]:
         session.execute(f"DELETE FROM new WHERE p = {p} AND t = ({{1, 2}})")
+    # Only the final scan of the source shows that these rows are differences.
+    for p in range(-10, 0):
+        session.execute(f"INSERT INTO new (p, t, v) VALUES ({p}, ({{1, 2}}), 0)")
     options = (unsorted_source, "--scans=1", "--max-differences=1")
     assert "resumes from" in run_migrate(session, "compare", tmp_path, *options).stderr
     result = run_migrate(session, "compare", tmp_path, unsorted_source)
-    assert "Resuming" in result.stderr and " rows: 2 differ" in result.stdout
+    assert "Resuming" in result.stderr and " rows: 12 differ" in result.stdout
     repeated_count = int(result.stdout.splitlines()[-1].split()[1])
-    assert_promise(repeated_count < row_count / 10, f"repeated_count={repeated_count}")
+    assert repeated_count < row_count / 10
 
 
 def test_copy_refuses_rows_whose_keys_differ_in_the_order_of_a_set(
@@ -381,7 +488,7 @@ def test_copy_refuses_rows_whose_keys_differ_in_the_order_of_a_set(
 def test_migrates_a_type_whose_query_is_too_large_to_prepare(
     session: Session, tmp_path: Path
 ) -> None:
-    session.execute(f"CREATE TYPE wide ({', '.join(f'f{index} int' for index in range(100))})")
+    session.execute(f"CREATE TYPE wide ({', '.join(f'f{index} int' for index in range(300))})")
     create_tables(session, "u wide")
     for index in (1, 99):
         using = f"USING TIMESTAMP {index} AND TTL 5000"
@@ -416,20 +523,33 @@ def test_oversized_page_is_not_retried_and_names_page_size(
     assert "lower --page-size" in result.stderr and "Retrying" not in result.stderr
 
 
-@expect_failure("each column needs three of the 4,096 selectors of a query")
 def test_copies_a_table_of_1400_columns(session: Session, tmp_path: Path) -> None:
-    create_tables(session, ", ".join(f"c{index} int" for index in range(1400)))
-    result = run_migrate(session, "copy", tmp_path)
-    assert_promise("selectors; the limit is 4096" not in result.stderr, result.stderr)
-    assert result.returncode == 0, result.stderr
+    columns = ", ".join(f"c{index:04} int" for index in range(1400))
+    for table in ("old", "new"):
+        session.execute(
+            f"CREATE TABLE {table} (p int, a int, {columns}, s int STATIC, PRIMARY KEY (p, a))"
+        )
+    names = ", ".join(f"c{index:04}" for index in range(1400))
+    session.execute(
+        f"INSERT INTO old (p, a, {names}) VALUES (0, 0, {str(list(range(1400)))[1:-1]})"
+    )
+    for p, a in ((1, 1), (1, 2), (2, 1)):
+        session.execute(
+            f"UPDATE old USING TTL 5000 SET c1399 = {a}, s = {p} WHERE p = {p} AND a = {a}"
+        )
+    session.execute("UPDATE old SET s = 3 WHERE p = 3")
+    for command in ("copy", "compare"):
+        result = run_migrate(session, command, tmp_path, "--page-size=1")
+        assert result.returncode == 0, result.stderr
+    assert select_rows(session, "SELECT * FROM new") == select_rows(session, "SELECT * FROM old")
+    session.execute("UPDATE new SET c1399 = 0 WHERE p = 2 AND a = 1")
+    session.execute("UPDATE new SET s = 0 WHERE p = 3")
+    assert " 2 differ" in run_migrate(session, "compare", tmp_path).stdout
 
 
-@expect_failure("each field selector has a copy of its user type")
 def test_prepares_a_query_of_100_fields(session: Session) -> None:
     session.execute(f"CREATE TYPE wide ({', '.join(f'f{index} int' for index in range(100))})")
     session.execute("CREATE TABLE t (p int PRIMARY KEY, u wide)")
-    try:
-        session.prepare(f"SELECT {', '.join(f'u.f{index}' for index in range(100))} FROM t")
-    except InvalidRequest as error:
-        assert_promise("the prepared statement needs" not in str(error), str(error))
-        raise
+    session.execute("INSERT INTO t (p, u) VALUES (1, {f1: 7})")
+    query = session.prepare(f"SELECT {', '.join(f'u.f{index}' for index in range(100))} FROM t")
+    assert select_rows(session, query) == [(None, 7, *[None] * 98)]

@@ -1,7 +1,6 @@
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -22,7 +21,7 @@ import org.apache.cassandra.dht.Murmur3Partitioner;
 
 /** Answers the requests of `widecore migrate import`, which README.md specifies. */
 public final class Main {
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
 
   private enum RequestKind { OPEN, VERIFY, READ_PAGE }
 
@@ -37,16 +36,21 @@ public final class Main {
   private CompletionService<Void> verifications;
   private int unverifiedFileCount;
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) {
     var responses = new DataOutputStream(System.out);
     System.setOut(System.err);
     var requests = new DataInputStream(System.in);
     var reader = new Main();
     try {
       while (true) reader.answerRequest(requests.readNBytes(requests.readInt()), responses);
-    } catch (EOFException exception) {
-      // The caller has exited, and the threads of the library would keep this process running.
+    } catch (IOException exception) {
+      // The caller has exited. If it left a response unread, this is a reset of the connection.
       Runtime.getRuntime().halt(0);
+    } catch (RuntimeException | Error failure) {
+      failure.printStackTrace();
+    } finally {
+      // The threads of the library would keep this process running.
+      Runtime.getRuntime().halt(1);
     }
   }
 
@@ -92,10 +96,11 @@ public final class Main {
     for (int index = 0; index < ringTokens.length; ++index) ringTokens[index] = input.readLong();
     var openedFiles = new ArrayList<Future<SnapshotFile>>();
     for (int nodeCount = input.readInt(); nodeCount > 0; --nodeCount) {
-      var ranges = new ReplicatedRanges(ringTokens, input.readNBytes(ringTokens.length));
+      var node = new SourceNode(SourceTable.readString(input), input.readNBytes(input.readInt()),
+          new ReplicatedRanges(ringTokens, input.readNBytes(ringTokens.length)));
       for (int fileCount = input.readInt(); fileCount > 0; --fileCount) {
         String path = SourceTable.readString(input);
-        openedFiles.add(executor.submit(() -> new SnapshotFile(path, table.metadata(), ranges)));
+        openedFiles.add(executor.submit(() -> new SnapshotFile(path, table.metadata(), node)));
       }
     }
     for (Future<SnapshotFile> file : openedFiles) files.add(file.get());

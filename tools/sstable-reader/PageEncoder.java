@@ -141,12 +141,7 @@ final class PageEncoder {
     output.writeLong(token);
     output.writeInt(partitionKey.length + clusteringValues.size());
     for (ByteBuffer value : partitionKey) writeValue(value);
-    for (ByteBuffer value : clusteringValues) {
-      if (value == null) {
-        throw new InputException("the partition of token %d has a null clustering value", token);
-      }
-      writeValue(value);
-    }
+    for (ByteBuffer value : clusteringValues) writeValue(value);
   }
 
   private void writeValue(ByteBuffer value) throws IOException {

@@ -33,12 +33,12 @@ final class SnapshotFile {
   private static final int MIN_CHUNK_BYTES = 1024;
 
   private final String dataPath;
-  private final ReplicatedRanges replicatedRanges;
+  private final SourceNode node;
   private final SSTableReader reader;
 
-  SnapshotFile(String dataPath, TableMetadata table, ReplicatedRanges replicatedRanges) {
+  SnapshotFile(String dataPath, TableMetadata table, SourceNode node) {
     this.dataPath = dataPath;
-    this.replicatedRanges = replicatedRanges;
+    this.node = node;
     try {
       Descriptor descriptor =
           Descriptor.fromFileWithComponent(new File(dataPath), table.keyspace, table.name).left;
@@ -107,6 +107,7 @@ final class SnapshotFile {
       reader.maybeGetDigestValidator().validate();
       DecoratedKey key = null;
       long partitionCount = 0;
+      long omittedCount = 0;
       for (; !index.isExhausted(); index.advance(), ++partitionCount) {
         long offset = index.dataPosition();
         readChunksUpTo(data, offset);
@@ -115,6 +116,7 @@ final class SnapshotFile {
             || (partitionCount == 0 && !key.equals(reader.getFirst()))) {
           throw new IOException("the index has another key for the data at offset " + offset);
         }
+        if (!isReplicated(key)) ++omittedCount;
       }
       readChunksUpTo(data, data.length());
       // The sizes in this histogram are estimates, but their number is exact.
@@ -123,9 +125,21 @@ final class SnapshotFile {
         throw new IOException(
             "the index ends after " + partitionCount + " of " + expectedCount + " partitions");
       }
+      // The named node's ranges justify the omission only if that node has written the file.
+      if (omittedCount > 0 && !node.hasHostId(reader.getSSTableMetadata().originatingHostId)) {
+        throw new InputException(
+            "the SSTable %s has %d of its %d partitions outside the ranges of %s, and does not have "
+                + "that node's host id; correct the addresses of --snapshot, or, if they are "
+                + "right, run `nodetool cleanup` and take new snapshots",
+            dataPath, omittedCount, partitionCount, node.address());
+      }
     } catch (IOException | RuntimeException | Error failure) {
       throw describeFailure(failure);
     }
+  }
+
+  private boolean isReplicated(DecoratedKey key) {
+    return node.replicatedRanges().containsToken(key.getToken().getLongValue());
   }
 
   /** A seek decompresses the chunk at its offset, which checks that entry of CompressionInfo.db. */
@@ -146,9 +160,7 @@ final class SnapshotFile {
     return Transformation.apply(reader.getScanner(range), new Transformation<>() {
       @Override
       protected UnfilteredRowIterator applyToPartition(UnfilteredRowIterator partition) {
-        if (replicatedRanges.containsToken(partition.partitionKey().getToken().getLongValue())) {
-          return partition;
-        }
+        if (isReplicated(partition.partitionKey())) return partition;
         try (partition) {
           while (partition.hasNext()) partition.next();
         }

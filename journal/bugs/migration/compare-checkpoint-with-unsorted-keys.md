@@ -6,6 +6,8 @@
 
 **Cause.** The checkpoint does not pass a row that waits for the [search for other forms of its key](compare-of-unsorted-collections.md). That search runs at the end, or for a million such rows.
 
-**Open.** No fix was attempted. Each earlier search would scan the whole source, and saving the unresolved keys would change the checkpoint format.
+**Fix.** The checkpoint holds those keys, and those that the search has shown to differ, so it can pass them. An earlier search would scan the whole source each time.
 
-**Test.** `test_compare_resumes_with_unsorted_partition_keys` is an expected failure.
+**Cost.** The checkpoint grows by each such key, up to a million, and is saved one second less often for each 20,000.
+
+**Test.** `test_compare_resumes_with_unsorted_partition_keys`.

@@ -14,7 +14,7 @@ The copy reads the target first, and skips a list that has that timestamp there.
 
 ## Cost
 
-One read for each list. A timed-out write that this read does not see yet can still be duplicated.
+One read for each list. A timed-out write that this read does not see yet needed [another fix](delayed-list-assignment.md).
 
 ## Tests
 

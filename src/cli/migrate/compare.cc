@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "cli/migrate/column_masks.h"
 #include "cli/migrate/key_normalization.h"
 
 namespace widecore::migrate {
@@ -25,6 +26,16 @@ int64_t find_max_timestamp(const Row& row) {
   return timestamp;
 }
 
+// Only a whole list has more than one timestamp and TTL.
+size_t get_element_count(const TimedValue& value) {
+  return std::max<size_t>(1, value.element_times.size());
+}
+
+ElementTime get_element_time(const TimedValue& value, size_t index) {
+  return value.element_times.empty() ? ElementTime{value.timestamp, value.ttl}
+                                     : value.element_times.at(index);
+}
+
 class TableComparator {
  public:
   explicit TableComparator(Migration migration) : migration_(migration) {}
@@ -43,7 +54,9 @@ class TableComparator {
       std::vector<RowKey> suspects;
       for (Row& row : rows) {
         RowKey key(row.token, row.key);
-        if (const auto match = unmatched_rows[1 - side].extract(key); match.empty()) {
+        if (row.null_key_index) {
+          CO_RETURN_IF_ERROR(report_difference(key, reader.format_key(row), kNullKeyDefect));
+        } else if (const auto match = unmatched_rows[1 - side].extract(key); match.empty()) {
           unmatched_rows[side].emplace(std::move(key), std::move(row));
         } else if (find_difference(row, match.mapped())) {
           suspects.push_back(std::move(key));
@@ -60,13 +73,9 @@ class TableComparator {
       CO_RETURN_IF_ERROR(co_await resolve_rows(has_ambiguous_token() ? kMaxUnresolvedRowCount : 1));
       // A resumed comparison finds the differences again.
       const auto difference = different_rows_.lower_bound({completed_token + 1, {}});
-      const auto unresolved = unresolved_rows_.lower_bound({completed_token + 1, {}});
       completed_token = std::min(cursors[0].after_token, cursors[1].after_token);
       if (difference != different_rows_.end()) {
         completed_token = std::min(completed_token, difference->first - 1);
-      }
-      if (unresolved != unresolved_rows_.end()) {
-        completed_token = std::min(completed_token, unresolved->first.first - 1);
       }
       CO_RETURN_IF_ERROR(co_await migration_.traversal.record_rows(side == 0 ? rows.size() : 0));
     }
@@ -77,16 +86,17 @@ class TableComparator {
   // `min_row_count`. The traversal compares a row with such a key itself, because the target
   // normalizes a bound key.
   Task<Result<>> resolve_rows(size_t min_row_count) {
-    if (unresolved_rows_.size() < min_row_count) co_return {};
+    if (unresolved_rows_.size() < retained_row_count_ + min_row_count) co_return {};
     const Semaphore::Permit permit = co_await rescan_mutex_.acquire();
-    if (unresolved_rows_.size() < min_row_count) co_return {};
+    if (unresolved_rows_.size() < retained_row_count_ + min_row_count) co_return {};
     std::multimap<std::string, const RowKey*> candidates;
     std::set<Token> tokens;
     // Rows that are added during the scan need a later one.
-    std::vector<decltype(unresolved_rows_)::iterator> entries;
+    std::vector<RingTraversal::DeferredRows::iterator> entries;
     for (auto entry = unresolved_rows_.begin(); entry != unresolved_rows_.end(); ++entry) {
       const RowKey& key = entry->first;
       entries.push_back(entry);
+      if (different_rows_.contains(key)) continue;
       candidates.emplace(encode_normalized_key(migration_, key.second), &key);
       tokens.insert(key.first);
     }
@@ -113,7 +123,15 @@ class TableComparator {
     suspects.reserve(candidates.size());
     for (const auto& [encoded_key, key] : candidates) suspects.push_back(*key);
     CO_RETURN_IF_ERROR(co_await recheck_rows(suspects, /*follows_rescan=*/true));
-    for (const auto entry : entries) unresolved_rows_.erase(entry);
+    // A resumed comparison must report the differences again.
+    retained_row_count_ = 0;
+    for (const auto entry : entries) {
+      if (different_rows_.contains(entry->first)) {
+        ++retained_row_count_;
+      } else {
+        unresolved_rows_.erase(entry);
+      }
+    }
     co_return {};
   }
 
@@ -166,14 +184,18 @@ class TableComparator {
       if (first.column_index != second.column_index || first.value != second.value) {
         return describe("value", std::min(first.column_index, second.column_index));
       }
-      if (first.timestamp != second.timestamp && !options_.ignores_timestamps) {
-        return describe("timestamp", first.column_index);
-      }
-      const double expiry_distance =
-          std::abs(first.ttl - second.ttl + to_seconds(left.read_time - right.read_time));
-      if ((first.ttl == 0) != (second.ttl == 0) ||
-          (first.ttl != 0 && expiry_distance > options_.ttl_tolerance_seconds)) {
-        return describe("TTL", first.column_index);
+      for (size_t element = 0; element < get_element_count(first); ++element) {
+        const ElementTime first_time = get_element_time(first, element);
+        const ElementTime second_time = get_element_time(second, element);
+        if (first_time.timestamp != second_time.timestamp && !options_.ignores_timestamps) {
+          return describe("timestamp", first.column_index);
+        }
+        const double expiry_distance = std::abs(first_time.ttl - second_time.ttl +
+                                                to_seconds(left.read_time - right.read_time));
+        if ((first_time.ttl == 0) != (second_time.ttl == 0) ||
+            (first_time.ttl != 0 && expiry_distance > options_.ttl_tolerance_seconds)) {
+          return describe("TTL", first.column_index);
+        }
       }
     }
     if (left.values.size() == right.values.size()) return std::nullopt;
@@ -192,9 +214,11 @@ class TableComparator {
   int32_t find_imminent_expiry(const std::optional<Row>& row) const {
     int32_t ttl = 0;
     for (size_t index = 0; row && index < row->values.size(); ++index) {
-      const int32_t value_ttl = row->values[index].ttl;
-      if (std::cmp_less_equal(value_ttl, options_.ttl_tolerance_seconds))
-        ttl = std::max(ttl, value_ttl);
+      for (size_t element = 0; element < get_element_count(row->values[index]); ++element) {
+        const int32_t value_ttl = get_element_time(row->values[index], element).ttl;
+        if (std::cmp_less_equal(value_ttl, options_.ttl_tolerance_seconds))
+          ttl = std::max(ttl, value_ttl);
+      }
     }
     return ttl;
   }
@@ -217,8 +241,10 @@ class TableComparator {
     for (int attempt = 0; attempt <= kRecheckCount; ++attempt) {
       const std::optional<Row> previous_source = std::move(source);
       CO_ASSIGN_OR_RETURN(source, co_await migration_.source.read_row(key.second));
-      CO_ASSIGN_OR_RETURN(const std::optional<Row> target,
-                          co_await migration_.target.read_row(key.second));
+      std::optional<Row> target;
+      if (is_valid_key(migration_, key.second)) {
+        CO_ASSIGN_OR_RETURN(target, co_await migration_.target.read_row(key.second));
+      }
       difference = find_difference(source, target);
       if (!difference) co_return {};
       is_changing = attempt > 0 && find_difference(previous_source, source);
@@ -236,26 +262,34 @@ class TableComparator {
       co_await sleep_for(kFirstRecheckDelay * (1 << attempt) + ttl * 1s);
     }
     const std::string text =
-        co_await (source ? migration_.source : migration_.target).format_key(key.second);
+        (source ? migration_.source : migration_.target).format_key(key.second);
     if (is_changing) {
       ++changing_row_count_;
       fmt::print("{}: not compared, because it keeps changing\n", text);
       co_return {};
     }
+    co_return report_difference(key, text, *difference);
+  }
+
+  Result<> report_difference(const RowKey& key, std::string_view key_text,
+                             std::string_view difference) {
+    if (different_rows_.contains(key)) return {};
     if (different_rows_.size() >= options_.max_difference_count) {
-      co_return make_error(ErrorCode::conflict,
-                           "more than --max-differences={} rows differ; correct them or raise it",
-                           options_.max_difference_count);
+      return make_error(ErrorCode::conflict,
+                        "more than --max-differences={} rows differ; correct them or raise it",
+                        options_.max_difference_count);
     }
-    if (different_rows_.insert(key).second) fmt::print("{}: {}\n", text, *difference);
-    co_return {};
+    different_rows_.insert(key);
+    fmt::print("{}: {}\n", key_text, difference);
+    return {};
   }
 
   const Migration migration_;
   const MigrationOptions& options_ = migration_.options;
   std::set<RowKey> different_rows_;
   // The rows of the target whose ambiguous key the source lacks, with their greatest timestamps.
-  std::map<RowKey, int64_t> unresolved_rows_;
+  RingTraversal::DeferredRows& unresolved_rows_ = migration_.traversal.get_deferred_rows();
+  size_t retained_row_count_ = 0;  // Of `unresolved_rows_`, which are known to differ.
   Semaphore rescan_mutex_{1};
   uint64_t changing_row_count_ = 0;
 };
@@ -263,6 +297,10 @@ class TableComparator {
 }  // namespace
 
 Task<Result<>> compare_tables(Migration migration) {
+  CO_RETURN_IF_ERROR(co_await check_unmasked(migration.source_session, migration.options.source,
+                                             migration.source_layout));
+  CO_RETURN_IF_ERROR(co_await check_unmasked(migration.target_session, migration.options.target,
+                                             migration.target_layout));
   TableComparator comparator(migration);
   CO_RETURN_IF_ERROR(co_await migration.traversal.process_ranges(
       std::bind_front(&TableComparator::compare_range, &comparator)));

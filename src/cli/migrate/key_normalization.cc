@@ -59,11 +59,10 @@ class KeyChecker {
       CO_RETURN_IF_ERROR(co_await migration_.traversal.scan_rows(
           read_page, {kMinToken, kMaxToken}, std::bind_front(&KeyChecker::check_row, this)));
       if (defect_.empty()) continue;
-      const std::string key = co_await migration_.source.format_key(defective_key_);
       co_return make_error(ErrorCode::conflict,
                            "nothing was written: widecore sorts the sets and maps inside a key, "
                            "and {} {} (docs/internals/migration.md)",
-                           key, defect_);
+                           migration_.source.format_key(defective_key_), defect_);
     }
     co_return {};
   }
@@ -76,6 +75,7 @@ class KeyChecker {
   }
 
   void check_row(const Row& row) {
+    if (row.null_key_index) return;
     const std::vector<CqlType>& types = migration_.target.get_key_types();
     const size_t partition_key_count = migration_.target_layout.partition_key_count;
     KeyForms key;
@@ -158,6 +158,14 @@ std::string encode_normalized_key(const Migration& migration, std::span<const st
                            index < migration.target_layout.partition_key_count);
   }
   return forms.normalized;
+}
+
+bool is_valid_key(const Migration& migration, std::span<const std::string> key) {
+  if (!migration.is_target_widecore) return true;
+  for (size_t index = 0; index < key.size(); ++index) {
+    if (!validate_value(migration.target.get_key_types()[index], key[index])) return false;
+  }
+  return true;
 }
 
 std::optional<std::string> find_order_dependent_key(const Migration& migration) {

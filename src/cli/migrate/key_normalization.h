@@ -14,6 +14,9 @@ std::string normalize_value(const CqlType& type, std::string value);
 // `key` is a primary key or a prefix. The results are equal if the keys are equal in widecore.
 std::string encode_normalized_key(const Migration& migration, std::span<const std::string> key);
 
+// Whether the target accepts `key`, which is a primary key or a prefix.
+bool is_valid_key(const Migration& migration, std::span<const std::string> key);
+
 // Returns a key column, or a non-frozen set or map, whose keys Cassandra may store unsorted.
 std::optional<std::string> find_order_dependent_key(const Migration& migration);
 

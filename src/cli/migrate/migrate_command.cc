@@ -28,6 +28,24 @@ Task<Result<bool>> check_is_widecore(const client::SessionOptions& options, Sock
   co_return connector->has_cluster_id();
 }
 
+// All of this can change the result, so a run must not count the ranges of one that differs in it.
+std::string format_identity(std::string_view name, const MigrationOptions& options,
+                            const TableLayout& source_layout, const TableLayout& target_layout) {
+  std::string identity = fmt::format(
+      "{} {} {} {} {} {} {} {} {}", name, source_layout.id, target_layout.id,
+      options.is_source_read_only, options.has_row_markers, options.skips_unwritable_data,
+      options.ignores_timestamps, options.ttl_tolerance_seconds,
+      options.collection_timestamp ? std::to_string(*options.collection_timestamp) : "none");
+  for (const EndpointOptions* endpoint : {&options.source, &options.target}) {
+    identity += fmt::format(" {} {:?}", static_cast<int>(endpoint->consistency),
+                            endpoint->session.local_datacenter);
+  }
+  for (const migrate::DataColumn& column : source_layout.data_columns) {
+    identity += fmt::format(" {} {}", column.selector, column.type);
+  }
+  return identity;
+}
+
 Task<Result<>> run_with_sessions(std::string_view name, Operation operation,
                                  const MigrationOptions& options, Session& source_session,
                                  Session& target_session) {
@@ -58,13 +76,8 @@ Task<Result<>> run_with_sessions(std::string_view name, Operation operation,
                       add_context("target", co_await check_is_widecore(
                                                 options.target.session,
                                                 target_session.get_topology().addresses[0])));
-  // These flags change the result, so a run must not count the ranges of one with other flags.
-  std::string identity = std::string(name) + source_layout.id + target_layout.id;
-  if (options.is_source_read_only) identity += "--source-is-read-only";
-  if (options.has_row_markers) identity += "--row-markers=all";
-  if (options.ignores_timestamps) identity += "--ignore-timestamps";
-  if (options.collection_timestamp) identity += std::to_string(*options.collection_timestamp);
-  migrate::RingTraversal traversal(options, std::move(identity), source, target);
+  migrate::RingTraversal traversal(
+      options, format_identity(name, options, source_layout, target_layout), source, target);
   co_return co_await operation({options, source, target, source_session, target_session,
                                 source_layout, target_layout, traversal, is_target_widecore});
 }
@@ -161,7 +174,6 @@ void add_migrate_command(CLI::App& app, int& exit_code) {
       ->required();
   import_command.add_option("--reader-directory", options->reader_directory,
                             "The output of `scripts/cassandra.sh build-reader`");
-  import_command.add_option("--target-http-port", options->target_http_port, "For the purge hold");
   import_command.add_flag("--source-is-read-only", options->is_source_read_only,
                           "Asserts that there are no dual writes, which allows non-frozen lists");
 
@@ -182,6 +194,11 @@ void add_migrate_command(CLI::App& app, int& exit_code) {
   for (CLI::App* command : {&import_command, &copy}) {
     command->add_option("--writes", options->max_concurrent_writes, "Batches in flight")
         ->check(CLI::Range(1, 10'000));
+    command->add_option("--target-http-port", options->target_http_port, "For the purge hold");
+    command->add_option("--target-admin-tls-ca-file", options->target_admin_tls_ca_file,
+                        "Use TLS for the purge hold; default: --target-tls-ca-file");
+    command->add_flag("--skip-unwritable", options->skips_unwritable_data,
+                      "Omit what cannot be written exactly, and print the keys of its rows");
   }
 
   CLI::App& compare = add_operation(parent, "compare", "List the rows that differ",

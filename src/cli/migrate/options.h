@@ -28,6 +28,9 @@ struct MigrationOptions {
   // For copy and import.
   uint32_t max_concurrent_writes = 128;
   bool is_source_read_only = false;
+  bool skips_unwritable_data = false;
+  uint16_t target_http_port = 9180;
+  std::string target_admin_tls_ca_file;  // Empty: that of `target`.
 
   // For copy.
   bool has_row_markers = false;
@@ -35,7 +38,6 @@ struct MigrationOptions {
   // For import.
   std::vector<std::string> snapshots;  // Each is IP_ADDRESS=DIRECTORY.
   std::string reader_directory = "/usr/local/lib/widecore/sstable-reader";
-  uint16_t target_http_port = 9180;
 
   // For compare.
   uint64_t max_difference_count = 100;

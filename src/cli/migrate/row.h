@@ -13,20 +13,26 @@
 // The data that a migration reads, through CQL or from SSTables, and writes.
 namespace widecore::migrate {
 
+struct ElementTime {
+  int64_t timestamp = 0;
+  int32_t ttl = 0;
+};
+
 // The unit that has a timestamp: an atomic value, an element of a collection, or a whole list.
 struct TimedValue {
   size_t column_index = 0;  // In TableLayout::data_columns.
   std::string value;        // An element of a set or map has the form of a collection of one.
   int64_t timestamp = 0;
-  int32_t ttl = 0;              // At Row::read_time. 0: it does not expire.
-  bool has_mixed_ttls = false;  // Set for a whole list whose elements differ in their TTL.
+  int32_t ttl = 0;  // At Row::read_time. 0: it does not expire. Negative: it has expired.
   std::optional<std::string> list_position;  // The timeuuid of a list element.
+  // Of a whole list, whose `timestamp` and `ttl` are the greatest of these.
+  std::vector<ElementTime> element_times;
 };
 
 // Keeps a row visible without values. An INSERT writes one, and an UPDATE does not.
 struct RowMarker {
   int64_t timestamp = 0;
-  int32_t ttl = 0;  // As in TimedValue. Negative: it has expired, and still replaces older markers.
+  int32_t ttl = 0;  // As in TimedValue.
 };
 
 // The tombstone of a column, a field or an element.
@@ -60,7 +66,12 @@ struct Row {
   std::optional<RowMarker> marker;
   std::vector<CellDeletion> cell_deletions;
   std::optional<RowDeletion> deletion;
+  // Of the first null clustering value, which `key` has as an empty one.
+  std::optional<size_t> null_key_index;
+  std::string_view defect;  // If not empty, why the source cannot describe the row exactly.
 };
+
+inline constexpr std::string_view kNullKeyDefect = "has a null clustering value";
 
 // The position of a scan of the tokens in (after_token, last_token].
 struct ScanCursor {

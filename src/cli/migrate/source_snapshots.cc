@@ -106,7 +106,28 @@ Result<std::map<NodeId, Path>> parse_snapshot_arguments(std::span<const std::str
 
 }  // namespace
 
-Result<SourceSnapshots> load_source_snapshots(const Migration& migration) {
+Task<Result<HostIds>> fetch_host_ids(const Migration& migration) {
+  // As in the topology, a node's own rpc_address may be a wildcard, so both queries need one node.
+  const client::SessionOptions& options = migration.options.source.session;
+  const SocketAddress address = migration.source_session.get_topology().addresses[0];
+  CO_ASSIGN_OR_RETURN(const auto connector, co_await client::Connector::create(options));
+  CO_ASSIGN_OR_RETURN(const client::ResultSet local,
+                      co_await query_node(*connector, address, "SELECT host_id FROM system.local"));
+  CO_ASSIGN_OR_RETURN(
+      const client::ResultSet peers,
+      co_await query_node(*connector, address, "SELECT host_id, rpc_address FROM system.peers"));
+  HostIds host_ids;
+  if (local.get_row_count() == 1) {
+    host_ids[format_ip_address(address.ip)] = local.get_row(0)[0].get_bytes();
+  }
+  for (size_t index = 0; index < peers.get_row_count(); ++index) {
+    const auto ip = decode_ip_address(peers.get_row(index)[1].get_bytes());
+    if (ip) host_ids[format_ip_address(*ip)] = peers.get_row(index)[0].get_bytes();
+  }
+  co_return host_ids;
+}
+
+Result<SourceSnapshots> load_source_snapshots(const Migration& migration, const HostIds& host_ids) {
   const client::Topology& topology = migration.source_session.get_topology();
   const std::string& table = migration.options.source.table;
   const auto replica_map = topology.replica_maps.find(table.substr(0, table.find('.')));
@@ -138,7 +159,9 @@ Result<SourceSnapshots> load_source_snapshots(const Migration& migration) {
                         "--snapshot: {} and {} are the same snapshot; each node needs its own",
                         first->second.string(), directory.string());
     }
+    const std::string address = format_ip_address(topology.addresses[node].ip);
     NodeSnapshot& snapshot = snapshots.nodes.emplace_back(
+        address, host_ids.contains(address) ? host_ids.at(address) : "",
         std::move(manifest.data_paths), std::vector<bool>(snapshots.ring_tokens.size()));
     for (const size_t range_index : ranges) {
       snapshot.is_range_replicated[range_index] = true;

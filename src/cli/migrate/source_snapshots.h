@@ -6,6 +6,8 @@ namespace widecore::migrate {
 
 // What `nodetool snapshot` wrote for one table on one node.
 struct NodeSnapshot {
+  std::string address;
+  std::string host_id;
   std::vector<std::string> data_paths;  // The Data.db file of each SSTable.
   // By range of the ring. A node keeps outdated rows of the others until `nodetool cleanup`.
   std::vector<bool> is_range_replicated;
@@ -18,9 +20,15 @@ struct SourceSnapshots {
   uint64_t fingerprint = 0;          // Identifies the snapshots and the ring.
 };
 
+// The bytes of the host id of each node, by its IP address.
+using HostIds = std::map<std::string, std::string>;
+
+// Errors: those of the source's session.
+Task<Result<HostIds>> fetch_host_ids(const Migration& migration);
+
 // Reads the manifests of the --snapshot arguments. It blocks.
 // Errors: invalid_argument: a replica of the source has no snapshot, or one is of another table or
 //         is given twice. corruption, not_found: a file is damaged or missing.
-Result<SourceSnapshots> load_source_snapshots(const Migration& migration);
+Result<SourceSnapshots> load_source_snapshots(const Migration& migration, const HostIds& host_ids);
 
 }  // namespace widecore::migrate

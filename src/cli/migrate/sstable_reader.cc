@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/uuid.h"
 #include "model/cql_text.h"
 #include "model/cql_value.h"
 #include "model/table_options.h"
@@ -14,7 +15,7 @@ namespace {
 using protocol::append_int;
 using Kind = DataColumn::Kind;
 
-constexpr int32_t kProtocolVersion = 1;
+constexpr int32_t kProtocolVersion = 2;
 enum class RequestKind : uint8_t { open, verify, read_page };
 enum class ColumnRole : uint8_t { partition_key, ascending, descending, regular, static_column };
 enum class ItemKind : uint8_t { end_of_row, row_marker, row_deletion, cell };
@@ -76,12 +77,25 @@ void append_snapshots(ByteBuffer& output, const SourceSnapshots& snapshots) {
   for (const Token token : snapshots.ring_tokens) append_big_endian(output, token);
   append_count(output, snapshots.nodes.size());
   for (const NodeSnapshot& snapshot : snapshots.nodes) {
+    append_element(output, snapshot.address);
+    append_element(output, snapshot.host_id);
     for (const bool is_replicated : snapshot.is_range_replicated) {
       output.push_back(is_replicated ? 1 : 0);
     }
     append_count(output, snapshot.data_paths.size());
     for (const std::string& path : snapshot.data_paths) append_element(output, path);
   }
+}
+
+// scylla_timeuuid_list_index() ignores the last four bits of a timeuuid. Those are part of a node's
+// id, except after a conditional write, where the second half counts the elements. This multiplies
+// such a counter by 16, which keeps the order.
+void spread_list_position(std::string& timeuuid) {
+  // Cassandra compares these bytes as signed numbers.
+  constexpr uint64_t kSignBits = 0x0080808080808080;
+  if (timeuuid.size() != sizeof(Uuid)) return;
+  const uint64_t counter = load_big_endian<uint64_t>(timeuuid.data() + 8) ^ kSignBits;
+  if (counter <= UINT32_MAX) store_big_endian(timeuuid.data() + 8, (counter << 4) ^ kSignBits);
 }
 
 // Malformed input marks `input` as failed.
@@ -102,7 +116,11 @@ class RowDecoder {
       return row;
     }
     row.key.reserve(key_size);
-    while (row.key.size() < key_size) row.key.emplace_back(protocol::read_long_string(input_));
+    while (row.key.size() < key_size) {
+      const std::optional<Bytes> component = read_element(input_);
+      if (!component && !row.null_key_index) row.null_key_index = row.key.size();
+      row.key.emplace_back(component.value_or(Bytes()));
+    }
     while (true) {
       switch (static_cast<ItemKind>(input_.read_byte())) {
         case ItemKind::end_of_row:
@@ -142,11 +160,12 @@ class RowDecoder {
     const size_t column_index = input_.read_big_endian<uint32_t>();
     const auto timestamp = input_.read_big_endian<int64_t>();
     const int32_t ttl = decode_ttl();
-    const std::optional<Bytes> path = read_element(input_);
+    std::optional<std::string> path(read_element(input_));
     const std::optional<Bytes> value = read_element(input_);
     if (column_index >= layout_.data_columns.size()) return input_.mark_failed();
     const Kind kind = layout_.data_columns[column_index].kind;
-    if (!value || ttl < 0) {
+    if (kind == Kind::list && path) spread_list_position(*path);
+    if (!value) {
       row.cell_deletions.push_back({column_index, timestamp, /*is_whole_column=*/!path});
       if (kind != Kind::field) row.cell_deletions.back().element_key = path;
     } else if (kind == Kind::set || kind == Kind::map) {

@@ -13,10 +13,9 @@ class SstableReader {
 
   // Starts the process. It interprets the files by the source's present schema, as the source does.
   Task<Result<>> open_snapshots(const SourceSnapshots& snapshots);
-  // Reads every file whole, and checks its checksum and its index. If that takes over a second, it
-  // prints the progress and returns false, and the next call continues.
+  // Reads every file whole, and checks its checksum, its index and its origin. If that takes over a
+  // second, it prints the progress and returns false, and the next call continues.
   Task<Result<bool>> verify_files();
-  // An expired cell is returned as a deletion with its timestamp, which hides the same versions.
   // Concurrent scans must differ in their last token.
   Task<Result<std::vector<Row>>> read_page(ScanCursor& cursor);
 

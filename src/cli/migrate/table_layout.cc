@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
-#include "client/connector.h"
 #include "model/cql_text.h"
 
 namespace widecore::migrate {
@@ -27,35 +27,6 @@ std::map<std::string, std::string> decode_column_types(const ResultSet& columns)
   return types;
 }
 
-// Splits KEYSPACE.TABLE. The result points into `name`.
-std::vector<Value> bind_table_name(Bytes name) {
-  return {name.substr(0, name.find('.')), name.substr(name.find('.') + 1)};
-}
-
-Task<Result<ResultSet>> query_schema(client::Session& session, std::string_view text,
-                                     std::vector<Value> values) {
-  co_return co_await session.execute_query(
-      text, values,
-      {.consistency = ConsistencyLevel::one, .page_size = INT32_MAX, .is_idempotent = true});
-}
-
-Task<Result<std::map<std::string, std::string>>> fetch_column_types(client::Connector& connector,
-                                                                    SocketAddress address,
-                                                                    Bytes name) {
-  const std::vector<Value> table_key = bind_table_name(name);
-  protocol::QueryRequest request{kColumnQuery};
-  request.parameters.values.assign(std::begin(table_key), std::end(table_key));
-  ByteBuffer frame;
-  protocol::append_request_frame(frame, 0, request);
-  CO_ASSIGN_OR_RETURN(const auto connection, co_await connector.open_connection(address));
-  Result<client::Response> response =
-      co_await connection->call(frame, get_monotonic_time() + kQueryTimeout);
-  connection->close();
-  if (!response) co_return std::unexpected(response.error());
-  CO_ASSIGN_OR_RETURN(const ResultSet columns, ResultSet::decode(std::move(response->message)));
-  co_return decode_column_types(columns);
-}
-
 // `user_types` has the rows (type_name, field_names, field_types).
 void add_user_types(TableLayout& layout, const ResultSet& user_types) {
   for (size_t index = 0; index < user_types.get_row_count(); ++index) {
@@ -69,26 +40,29 @@ void add_user_types(TableLayout& layout, const ResultSet& user_types) {
   }
 }
 
-// Values are copied as bytes, in which only its position identifies a field.
-Result<> check_nested_user_types(const std::string& type,
-                                 std::map<std::string, FieldList>& unchecked_types,
+// Values are copied as bytes, in which only its position identifies a field. The target's type may
+// have further fields, except in a partition key: their nulls would be part of the hashed bytes.
+Result<> check_nested_user_types(const std::string& type, bool is_partition_key,
+                                 std::set<std::string>& checked_types, const TableLayout& source,
                                  const TableLayout& target) {
   const auto delimit_names = [](const std::string& text) {
     return " " + absl::StrReplaceAll(text, {{"<", " "}, {">", " "}, {",", " "}}) + " ";
   };
-  for (auto& [name, unchecked_fields] : unchecked_types) {
+  for (const auto& [name, fields] : source.user_types) {
     if (!delimit_names(type).contains(delimit_names(name))) continue;
-    const FieldList fields = std::exchange(unchecked_fields, {});
+    if (!checked_types.insert(name).second) continue;
     const auto target_type = target.user_types.find(name);
     if (target_type == target.user_types.end() ||
-        std::ranges::mismatch(fields, target_type->second).in1 != fields.end()) {
+        std::ranges::mismatch(fields, target_type->second).in1 != fields.end() ||
+        (is_partition_key && target_type->second.size() != fields.size())) {
       return make_error(ErrorCode::invalid_argument,
-                        "the fields of type {} differ in a name, a type or their order; create the "
-                        "target's from DESCRIBE TYPE of the source",
+                        "the fields of type {} differ in a name, a type, their order or their "
+                        "number; create the target's from DESCRIBE TYPE of the source",
                         name);
     }
     for (const auto& [field_name, field_type] : fields) {
-      RETURN_IF_ERROR(check_nested_user_types(field_type, unchecked_types, target));
+      RETURN_IF_ERROR(
+          check_nested_user_types(field_type, is_partition_key, checked_types, source, target));
     }
   }
   return {};
@@ -111,6 +85,31 @@ void add_data_column(TableLayout& layout, DataColumn column) {
 }
 
 }  // namespace
+
+std::vector<Value> bind_table_name(Bytes name) {
+  return {name.substr(0, name.find('.')), name.substr(name.find('.') + 1)};
+}
+
+Task<Result<ResultSet>> query_schema(client::Session& session, std::string_view text,
+                                     std::vector<Value> values) {
+  co_return co_await session.execute_query(
+      text, values,
+      {.consistency = ConsistencyLevel::one, .page_size = INT32_MAX, .is_idempotent = true});
+}
+
+Task<Result<ResultSet>> query_node(client::Connector& connector, SocketAddress address,
+                                   std::string_view text, std::vector<Value> values) {
+  protocol::QueryRequest request{text};
+  request.parameters.values.assign(values.begin(), values.end());
+  ByteBuffer frame;
+  protocol::append_request_frame(frame, 0, request);
+  CO_ASSIGN_OR_RETURN(const auto connection, co_await connector.open_connection(address));
+  Result<client::Response> response =
+      co_await connection->call(frame, get_monotonic_time() + kQueryTimeout);
+  connection->close();
+  if (!response) co_return std::unexpected(response.error());
+  co_return ResultSet::decode(std::move(response->message));
+}
 
 const DataColumn* TableLayout::find_list_column() const {
   const auto column = std::ranges::find(data_columns, DataColumn::Kind::list, &DataColumn::kind);
@@ -136,8 +135,8 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
   CO_ASSIGN_OR_RETURN(
       const ResultSet tables,
       co_await query_schema(session,
-                            "SELECT id, default_time_to_live FROM system_schema.tables WHERE "
-                            "keyspace_name = ? AND table_name = ?",
+                            "SELECT id, default_time_to_live, gc_grace_seconds FROM "
+                            "system_schema.tables WHERE keyspace_name = ? AND table_name = ?",
                             table_key));
   if (tables.get_row_count() == 0) {
     co_return make_error(ErrorCode::not_found,
@@ -157,6 +156,7 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
       .name = format_identifier(keyspace) + '.' + format_identifier(name.substr(dot + 1)),
       .id = std::string(tables.get_row(0)[0].get_bytes())};
   layout.default_ttl_seconds = client::decode_integer<int32_t>(tables.get_row(0)[1]).value_or(0);
+  layout.gc_grace_seconds = client::decode_integer<int32_t>(tables.get_row(0)[2]).value_or(0);
   layout.column_types = decode_column_types(columns);
   add_user_types(layout, user_types);
   std::map<std::pair<bool, int32_t>, KeyColumn> key_columns;
@@ -175,6 +175,7 @@ Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::stri
                            "COPY TO and COPY FROM of cqlsh instead",
                            column_name, name);
     } else {
+      layout.has_static_columns |= kind == "static";
       add_data_column(layout, {.name = column_name,
                                .selector = column_name,
                                .type = type,
@@ -212,8 +213,9 @@ Task<Result<>> check_column_agreement(const client::SessionOptions& options,
                                       const TableLayout& layout) {
   CO_ASSIGN_OR_RETURN(const auto connector, co_await client::Connector::create(options));
   const auto check_node = [&](SocketAddress address) -> Task<Result<>> {
-    const auto column_types = co_await fetch_column_types(*connector, address, name);
-    if (!column_types || *column_types == layout.column_types) co_return {};
+    const auto columns =
+        co_await query_node(*connector, address, kColumnQuery, bind_table_name(name));
+    if (!columns || decode_column_types(*columns) == layout.column_types) co_return {};
     co_return make_error(
         ErrorCode::conflict,
         "{} and another node disagree on the columns of {}; wait for schema agreement",
@@ -232,12 +234,15 @@ Result<> check_compatibility(const TableLayout& source, const TableLayout& targe
                       "the primary keys of {} and {} differ in a name, a type or an order; {}",
                       source.name, target.name, kRemedy);
   }
-  std::map<std::string, FieldList> unchecked_types = source.user_types;
-  for (const KeyColumn& column : source.key_columns) {
-    RETURN_IF_ERROR(check_nested_user_types(column.type, unchecked_types, target));
+  std::set<std::string> checked_types;
+  for (size_t index = 0; index < source.key_columns.size(); ++index) {
+    RETURN_IF_ERROR(check_nested_user_types(source.key_columns[index].type,
+                                            index < source.partition_key_count, checked_types,
+                                            source, target));
   }
   for (const DataColumn& column : source.data_columns) {
-    RETURN_IF_ERROR(check_nested_user_types(column.type, unchecked_types, target));
+    RETURN_IF_ERROR(check_nested_user_types(column.type, /*is_partition_key=*/false, checked_types,
+                                            source, target));
     if (std::ranges::count(target.data_columns, column) != 0) continue;
     return make_error(ErrorCode::invalid_argument, "the target {} has no column {} {}{}; {}",
                       target.name, column.selector, column.type, column.is_static ? " STATIC" : "",

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/connector.h"
 #include "client/session.h"
 
 namespace widecore::migrate {
@@ -37,6 +38,8 @@ struct TableLayout {
   std::string name;  // In CQL, with the keyspace.
   std::string id;
   int32_t default_ttl_seconds = 0;
+  int32_t gc_grace_seconds = 0;
+  bool has_static_columns = false;
   std::vector<KeyColumn> key_columns;
   size_t partition_key_count = 0;
   std::vector<DataColumn> data_columns;
@@ -55,6 +58,16 @@ struct TableLayout {
 
 // `name` is KEYSPACE.TABLE, without quotes. Errors: not_found, and those of the session.
 Task<Result<TableLayout>> fetch_table_layout(client::Session& session, std::string name);
+
+// Splits KEYSPACE.TABLE. The result points into `name`.
+std::vector<client::Value> bind_table_name(Bytes name);
+// Returns all rows of a query of one node's own tables.
+Task<Result<client::ResultSet>> query_schema(client::Session& session, std::string_view text,
+                                             std::vector<client::Value> values = {});
+// Likewise on a new connection to `address`.
+Task<Result<client::ResultSet>> query_node(client::Connector& connector, SocketAddress address,
+                                           std::string_view text,
+                                           std::vector<client::Value> values = {});
 
 // Its cells up to `drop_timestamp` are hidden, also if the name has been added again.
 struct DroppedColumn {

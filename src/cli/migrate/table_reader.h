@@ -7,6 +7,7 @@
 #include "cli/migrate/options.h"
 #include "cli/migrate/row.h"
 #include "cli/migrate/table_layout.h"
+#include "runtime/synchronization.h"
 
 namespace widecore::migrate {
 
@@ -22,12 +23,25 @@ class TableReader {
   // A failure leaves `cursor` unchanged.
   Task<Result<std::vector<Row>>> read_page(ScanCursor& cursor);
   Task<Result<std::optional<Row>>> read_row(const std::vector<std::string>& key);
-  // Returns the key as JSON, or in hexadecimal if the row cannot be read.
-  Task<std::string> format_key(const std::vector<std::string>& key);
+  // Returns the key as JSON, with invalid values in hexadecimal.
+  std::string format_key(const std::vector<std::string>& key,
+                         std::optional<size_t> null_key_index = std::nullopt) const;
+  std::string format_key(const Row& row) const { return format_key(row.key, row.null_key_index); }
   const std::vector<CqlType>& get_key_types() const { return key_types_; }
   const CqlType& get_value_type(size_t column_index) const { return value_types_[column_index]; }
 
  private:
+  // The data columns with the indexes [start_index, end_index), which one query selects.
+  struct ColumnGroup {
+    size_t start_index = 0;
+    size_t end_index = 0;
+    client::PreparedStatement row_query;
+    client::PreparedStatement static_row_query;
+  };
+
+  void create_column_groups();
+  // Returns a query up to its WHERE.
+  std::string format_select(const ColumnGroup& group) const;
   // The result has no id if the statement is too large for the server's statement cache.
   Task<Result<client::PreparedStatement>> prepare_query(std::string text);
   Task<Result<client::ResultSet>> execute_query(const client::PreparedStatement& statement,
@@ -35,19 +49,27 @@ class TableReader {
                                                 client::RequestOptions options = {});
   // Whether the server refuses writetime() for a non-frozen column whose timestamps are read.
   Task<bool> check_lacks_cell_metadata();
-  Task<Result<>> fetch_types();
+  // `scan` selects `group`.
+  Task<Result<>> fetch_types(const ColumnGroup& group, const client::PreparedStatement& scan);
   bool has_cell_metadata(const DataColumn& column) const;
   // Omits the static row of the partition `partition_key`, and updates that to the last partition.
-  Result<std::vector<Row>> decode_rows(const client::ResultSet& result, MonotonicTime read_time,
+  // A static row may have no values.
+  Result<std::vector<Row>> decode_rows(const ColumnGroup& group, const client::ResultSet& result,
+                                       MonotonicTime read_time,
                                        std::vector<std::string>& partition_key) const;
+  Task<Result<std::optional<Row>>> read_group(const ColumnGroup& group,
+                                              const std::vector<std::string>& key);
+  // Adds the values of all groups but the first.
+  Task<Result<>> complete_row(Row& row);
+  bool is_empty_static_row(const Row& row) const;
 
   client::Session& session_;
   const TableLayout& layout_;
   const ConsistencyLevel consistency_;
   const MigrationOptions& options_;
-  client::PreparedStatement scan_;
-  client::PreparedStatement row_query_;
-  client::PreparedStatement static_row_query_;
+  client::PreparedStatement scan_;  // Of the first group.
+  std::vector<ColumnGroup> groups_;
+  Semaphore completion_permits_{128};
   std::vector<CqlType> key_types_;
   std::vector<CqlType> value_types_;  // By data column.
 };

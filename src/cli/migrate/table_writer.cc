@@ -13,7 +13,10 @@ using client::Value;
 using Kind = DataColumn::Kind;
 
 constexpr size_t kMaxBatchWriteCount = 256;
-constexpr size_t kMaxBatchBytes = 64_KiB;
+// Every widecore node accepts a request of this size. Only a single value can exceed it.
+constexpr size_t kMaxBatchBytes = 60_KiB;
+// Bounds the size of the prepared INSERT.
+constexpr size_t kMaxInsertValueCount = 256;
 // Older values are read again, since the target may purge a deletion that followed their read.
 constexpr Duration kMaxPageAge = 60s;
 // After this time, a write with the TTL 1 has expired on nodes whose clocks differ by a second.
@@ -29,10 +32,12 @@ struct Write {
   protocol::ValueList trailing_values;
 };
 
-size_t compute_value_bytes(const Write& write) {
-  size_t byte_count = 0;
-  for (const Value value : write.leading_values) byte_count += value.get_bytes().size();
-  for (const Value value : write.trailing_values) byte_count += value.get_bytes().size();
+size_t estimate_request_bytes(const Write& write) {
+  // For the statement's id, the timestamp and the TTL.
+  size_t byte_count = 48;
+  for (const auto* values : {&write.leading_values, &write.trailing_values}) {
+    for (const Value value : *values) byte_count += sizeof(int32_t) + value.get_bytes().size();
+  }
   return byte_count;
 }
 
@@ -42,16 +47,15 @@ std::string format_element_selector(const DataColumn& column) {
 
 class TableWriter {
  public:
-  TableWriter(Migration migration, PageFunction read_page)
-      : migration_(migration), read_page_(std::move(read_page)) {
+  TableWriter(Migration migration, const TargetLimits& limits, PageFunction read_page)
+      : migration_(migration), limits_(limits), read_page_(std::move(read_page)) {
     std::string names = layout_.join_key_names(insert_value_count_);
     for (const DataColumn& column : layout_.data_columns) {
-      const bool adds_elements = column.kind == Kind::set || column.kind == Kind::map;
-      updates_.push_back(get_update(
-          column,
-          fmt::format("{} = {}?", column.selector, adds_elements ? column.selector + " + " : "")));
       insert_indexes_.emplace_back();
-      if (column.kind != Kind::atomic || column.is_static) continue;
+      if (column.kind != Kind::atomic || column.is_static ||
+          insert_value_count_ >= kMaxInsertValueCount) {
+        continue;
+      }
       insert_indexes_.back() = insert_value_count_++;
       names += ", " + column.selector;
     }
@@ -63,10 +67,15 @@ class TableWriter {
   }
 
   Task<Result<>> write_range(ScanCursor cursor, Token& completed_token) {
+    const RingTraversal::SentWrites earlier_writes = migration_.traversal.get_sent_writes(cursor);
     while (!cursor.is_at_end()) {
-      CO_ASSIGN_OR_RETURN(const std::vector<Row> rows, co_await read_page_(cursor));
+      CO_ASSIGN_OR_RETURN(std::vector<Row> rows, co_await read_page_(cursor));
+      if (!is_idempotent_) {
+        CO_RETURN_IF_ERROR(co_await separate_list_attempts(cursor, earlier_writes, rows));
+      }
       std::vector<Write> writes;
-      for (const Row& row : rows) {
+      for (Row& row : rows) {
+        CO_RETURN_IF_ERROR(validate_row(row));
         plan_updates(row, writes);
         plan_deletions(row, writes);
       }
@@ -84,7 +93,45 @@ class TableWriter {
     if (now < expiry_time_) co_await sleep_for(expiry_time_ - now);
   }
 
+  void print_summary() const {
+    if (lowered_list_count_ == 0) return;
+    fmt::print("{} lists were repeated after an unknown outcome, with slightly lower timestamps.\n",
+               lowered_list_count_);
+  }
+
  private:
+  Result<> validate_row(Row& row) const {
+    const std::string defect = remove_unwritable_data(migration_, limits_, row);
+    if (defect.empty()) return {};
+    const std::string key = migration_.source.format_key(row);
+    if (!options_.skips_unwritable_data) {
+      return make_error(ErrorCode::invalid_argument, "row {} {}", key, defect);
+    }
+    fmt::print("Skipped data: row {} {}\n", key, defect);
+    return {};
+  }
+
+  // Cassandra concatenates two assignments of a list with one timestamp, and one with an unknown
+  // outcome can apply at any later time. So each attempt lowers the timestamps of the lists that
+  // an earlier one may have sent. The tombstone of the highest assignment then covers the others.
+  Task<Result<>> separate_list_attempts(const ScanCursor& cursor,
+                                        RingTraversal::SentWrites earlier_writes,
+                                        std::span<Row> rows) {
+    std::optional<Token> max_token;
+    for (Row& row : rows) {
+      for (TimedValue& value : row.values) {
+        if (layout_.data_columns[value.column_index].kind != Kind::list) continue;
+        max_token = std::max(row.token, earlier_writes.max_token);
+        if (row.token > earlier_writes.max_token) continue;
+        value.timestamp -= earlier_writes.attempt_count;
+        ++lowered_list_count_;
+      }
+    }
+    if (!max_token) co_return {};
+    co_return co_await migration_.traversal.save_sent_writes(
+        cursor, {*max_token, earlier_writes.attempt_count + 1});
+  }
+
   // The result is usable after prepare_new_statements().
   const PreparedStatement* get_statement(std::string text) {
     const auto [entry, is_new] = statements_.try_emplace(std::move(text));
@@ -109,6 +156,16 @@ class TableWriter {
                                                       : layout_.key_columns.size())));
   }
 
+  const PreparedStatement* get_value_update(size_t column_index) {
+    const PreparedStatement*& update = updates_[column_index];
+    if (update != nullptr) return update;
+    const DataColumn& column = layout_.data_columns[column_index];
+    const bool adds_elements = column.kind == Kind::set || column.kind == Kind::map;
+    update = get_update(column, fmt::format("{} = {}?", column.selector,
+                                            adds_elements ? column.selector + " + " : ""));
+    return update;
+  }
+
   // The INSERT of a row marker also has the atomic values that share its timestamp and TTL.
   void plan_updates(const Row& row, std::vector<Write>& writes) {
     const protocol::ValueList key = bind_key(row.key);
@@ -117,14 +174,16 @@ class TableWriter {
       writes.push_back({insert_, &row, key, row.marker->timestamp, row.marker->ttl});
       writes.back().leading_values.resize(insert_value_count_, Value::make_unset());
     }
+    size_t insert_bytes = 0;
     for (const TimedValue& value : row.values) {
       const std::optional<size_t> value_index = insert_indexes_[value.column_index];
       if (value_index && row.marker && value.timestamp == row.marker->timestamp &&
-          value.ttl == row.marker->ttl) {
+          value.ttl == row.marker->ttl && insert_bytes + value.value.size() <= kMaxBatchBytes / 2) {
+        insert_bytes += value.value.size();
         writes[insert_index].leading_values[*value_index] = Value(value.value);
         continue;
       }
-      Write update{updates_[value.column_index], &row, {}, value.timestamp, value.ttl};
+      Write update{get_value_update(value.column_index), &row, {}, value.timestamp, value.ttl};
       if (value.list_position) {
         const DataColumn& column = layout_.data_columns[value.column_index];
         update.statement = get_update(column, format_element_selector(column) + " = ?");
@@ -173,12 +232,13 @@ class TableWriter {
   Task<Result<>> execute_writes(std::span<const Write> writes) {
     std::vector<Task<Result<>>> batches;
     while (!writes.empty()) {
-      size_t count = 0;
-      for (size_t bytes = 0;
-           count < std::min(writes.size(), kMaxBatchWriteCount) && bytes < kMaxBatchBytes &&
+      size_t count = 1;
+      for (size_t bytes = estimate_request_bytes(writes[0]);
+           count < std::min(writes.size(), kMaxBatchWriteCount) &&
            writes[count].row->token == writes[0].row->token;
            ++count) {
-        bytes += compute_value_bytes(writes[count]);
+        bytes += estimate_request_bytes(writes[count]);
+        if (bytes > kMaxBatchBytes) break;
       }
       batches.push_back(execute_batch(writes.first(count)));
       writes = writes.subspan(count);
@@ -217,11 +277,12 @@ class TableWriter {
         statements, {.consistency = options_.target.consistency, .is_idempotent = is_idempotent_});
     if (has_expired_write) expiry_time_ = get_monotonic_time() + kMinTtlExpiryDelay;
     if (result) co_return {};
-    co_return make_error(result.error().code, "cannot write the partition of token {}: {}",
-                         writes[0].row->token, result.error().message);
+    co_return make_error(result.error().code, "cannot write the batch that starts at row {}: {}",
+                         migration_.source.format_key(*writes[0].row), result.error().message);
   }
 
   const Migration migration_;
+  const TargetLimits& limits_;
   const PageFunction read_page_;
   const MigrationOptions& options_ = migration_.options;
   const TableLayout& layout_ = migration_.target_layout;
@@ -232,21 +293,23 @@ class TableWriter {
   Semaphore prepare_mutex_{1};
   std::map<std::string, PreparedStatement> statements_;  // By text.
   std::deque<decltype(statements_)::iterator> unprepared_statements_;
-  std::vector<const PreparedStatement*> updates_;  // By data column.
+  std::vector<const PreparedStatement*> updates_{layout_.data_columns.size()};  // By data column.
   const PreparedStatement* insert_ = nullptr;
   size_t insert_value_count_ = layout_.key_columns.size();
   std::vector<std::optional<size_t>> insert_indexes_;  // The bind marker of each data column.
   MonotonicTime expiry_time_;
+  uint64_t lowered_list_count_ = 0;
 };
 
 }  // namespace
 
-Task<Result<>> write_table(Migration migration, PageFunction read_page,
+Task<Result<>> write_table(Migration migration, const TargetLimits& limits, PageFunction read_page,
                            RingTraversal::CheckFunction check_source) {
-  TableWriter writer(migration, std::move(read_page));
+  TableWriter writer(migration, limits, std::move(read_page));
   CO_RETURN_IF_ERROR(co_await migration.traversal.process_ranges(
       std::bind_front(&TableWriter::write_range, &writer), std::move(check_source)));
   co_await writer.wait_for_expiry();
+  writer.print_summary();
   co_return {};
 }
 

@@ -1,10 +1,13 @@
 #include "backup/snapshot_horizons.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
+#include "cql/query_options.h"
 #include "model/table_options.h"
+#include "model/timestamp_floors.h"
 #include "runtime/unix_time.h"
 #include "server/admin/backup_arguments.h"
 #include "server/node.h"
+#include "storage/store.h"
 
 namespace widecore::server {
 namespace {
@@ -68,7 +71,20 @@ Task<Result<Json>> execute_hold_purging(AdminCall& call) {
   if (since_seconds) {
     CO_RETURN_IF_ERROR(co_await check_former_horizons(call.node, tables, *since_seconds));
   }
-  co_return Json{{"tables", std::move(names)}, {"time", get_wall_seconds()}};
+  // With these limits, `migrate` finds the rows that it cannot write.
+  const size_t max_write_bytes =
+      std::min({call.node.get_configuration().max_frame_size.bytes,
+                cql::QueryOptions().max_write_bytes, services.store->get_max_record_size()});
+  const auto metadata = services.cluster->get_metadata();
+  Timestamp timestamp_floor = kMissingTimestamp;
+  for (const auto& table : tables) {
+    timestamp_floor =
+        std::max(timestamp_floor, metadata->get_schema().timestamp_floors->get_write_floor(*table));
+  }
+  co_return Json{{"tables", std::move(names)},
+                 {"time", get_wall_seconds()},
+                 {"max_write_bytes", max_write_bytes},
+                 {"timestamp_floor", timestamp_floor}};
 }
 
 std::string format_hold_purging(const Json& result) {
