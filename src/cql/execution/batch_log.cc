@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "base/logging.h"
@@ -182,10 +183,10 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   Cell cell{
       .column_id = tables[0]->columns.back().id, .liveness = {RowKey().timestamp}, .value = value};
   const ByteBuffer partition = encode_row(position, {&cell, 1}, {});
+  const std::string key = make_bucket_key(draw_bucket());
   Record record;
   for (const auto& table : tables) {
     const ReplicaMap& replica_map = *replica_maps.at(table->keyspace);
-    const std::string key = make_bucket_key(draw_bucket());
     record.push_back({table->keyspace, table->table_id, key, std::string(position.view()),
                       raise_consistency(options.consistency, replica_map)});
     CO_RETURN_IF_ERROR(co_await coordinator_.validate_write(
@@ -209,7 +210,8 @@ Task<Result<>> BatchLog::delete_row(RowKey row) {
 }
 
 Task<Result<>> BatchLog::delete_record(Record record) {
-  for (const RowKey& row : record) {
+  // The first row remains as long as any other, because a change of an alias may read only that.
+  for (const RowKey& row : std::views::reverse(record)) {
     CO_RETURN_IF_ERROR(co_await retained_batches_.retain_record(
         row.keyspace, {row.table_id, compute_token(row.bucket_key), row.bucket_key}, row.position,
         row.write_consistency));
@@ -326,15 +328,60 @@ Task<Result<>> BatchLog::advance_replay(const StoredMutation& stored, WallSecond
   co_return status;
 }
 
+Result<BatchLog::Record> BatchLog::list_record_rows(const StoredBatch& batch,
+                                                    const RowKey& row) const {
+  const Schema& schema = cluster_.get_metadata()->get_schema();
+  std::map<std::pair<uint32_t, Bytes>, RowKey, std::greater<>> rows_by_factor;
+  const auto add_row = [&](Bytes keyspace, TableId log_table_id) {
+    const KeyspaceSchema* definition = schema.find_keyspace(keyspace);
+    const uint32_t factor = definition ? definition->replication.get_total_factor() : 0;
+    RowKey& added_row = rows_by_factor.try_emplace({factor, keyspace}, row).first->second;
+    added_row.keyspace = keyspace;
+    added_row.table_id = log_table_id;
+  };
+  add_row(row.keyspace, row.table_id);
+  std::set<TableId> table_ids;
+  for (const StoredMutation& stored : batch.mutations) {
+    if (stored.keyspace == row.keyspace || !table_ids.insert(stored.table_id).second) continue;
+    const auto table = schema.find_table(stored.keyspace, stored.table);
+    const bool is_current = table != nullptr && table->table_id == stored.table_id;
+    if (!is_current && stored.table_id < schema.next_table_id) continue;
+    const auto log = schema.find_table(stored.keyspace, kBatchLogTableName);
+    if (!is_current || log == nullptr) {
+      return make_error(ErrorCode::not_ready, "table id {} or its batch log is not known yet",
+                        stored.table_id);
+    }
+    add_row(stored.keyspace, log->table_id);
+  }
+  const auto rows = std::views::values(rows_by_factor);
+  return Record(rows.begin(), rows.end());
+}
+
 // Neither an unavailable range nor another datacenter that is down delays the other parts. The
 // record then stays, and later passes repeat only what is missing.
-Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey& row) {
+Task<Result<BatchLog::Record>> BatchLog::replay_mutations(const StoredBatch& batch,
+                                                          const RowKey& row, Cell cell) {
+  CO_ASSIGN_OR_RETURN(Record record, list_record_rows(batch, row));
+  // The coordinator may have stored only the first row, which a DROP KEYSPACE would remove. So a
+  // keyspace gets its parts only once its own log has the record.
+  Result<> status;
+  std::set<Bytes> unrecorded_keyspaces;
+  for (const RowKey& other_row : record) {
+    if (other_row.table_id == row.table_id) continue;
+    const ByteBuffer partition = encode_row(row.position, {&cell, 1}, {});
+    const StoredMutation copy{other_row.keyspace, kBatchLogTableName, other_row.table_id,
+                              row.bucket_key, partition};
+    ReplayProgress copy_progress = ReplayProgress::none;
+    const Result<> outcome =
+        co_await advance_replay(copy, batch.creation_time, row.table_id, copy_progress);
+    if (!outcome) status = outcome;
+    if (copy_progress == ReplayProgress::none) unrecorded_keyspaces.insert(other_row.keyspace);
+  }
   std::vector<ReplayProgress> progress;
   if (auto entry = unfinished_replays_.extract({row.position, row.timestamp})) {
     progress = std::move(entry.mapped());
   }
   progress.resize(batch.mutations.size());
-  Result<> status;
   const size_t concurrency =
       std::clamp<size_t>(progress.size() / kReplayStepCount, 1, kMaxConcurrentReplayWrites);
   // After a timeout, each further group of mutations might wait as long.
@@ -343,7 +390,10 @@ Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey
     co_await yield_if_needed();
     std::vector<Task<Result<>>> writes;
     for (; index < progress.size() && writes.size() < concurrency; ++index) {
-      if (progress[index] == ReplayProgress::quorum) continue;
+      if (progress[index] == ReplayProgress::quorum ||
+          unrecorded_keyspaces.contains(batch.mutations[index].keyspace)) {
+        continue;
+      }
       writes.push_back(advance_replay(batch.mutations[index], batch.creation_time, row.table_id,
                                       progress[index]));
     }
@@ -353,8 +403,9 @@ Task<Result<>> BatchLog::replay_mutations(const StoredBatch& batch, const RowKey
       has_timed_out |= outcome.error().code == ErrorCode::timeout;
     }
   }
-  if (!status) unfinished_replays_[{row.position, row.timestamp}] = std::move(progress);
-  co_return status;
+  if (status) co_return record;
+  unfinished_replays_[{row.position, row.timestamp}] = std::move(progress);
+  co_return std::unexpected(status.error());
 }
 
 Task<Result<>> BatchLog::discard_batch(const StoredBatch& batch, const RowKey& row,
@@ -387,7 +438,7 @@ Task<Result<bool>> BatchLog::check_record_exists(const RowKey& row) {
 Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, StoredBatch batch,
                                             ConsistencyLevel record_consistency) {
   ByteBuffer value;
-  bool is_applied = false;
+  std::optional<Record> applied_record;
   while (true) {
     CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
     const auto metadata = cluster_.get_metadata();
@@ -397,9 +448,9 @@ Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, StoredBatch b
       co_return co_await discard_batch(batch, row, "an alias has removed its tables");
     }
     if (missing_tables->empty()) {
-      if (std::exchange(is_applied, true)) break;
+      if (applied_record) break;
       // The next iteration finds a table whose load may have read its input meanwhile.
-      CO_RETURN_IF_ERROR(co_await replay_mutations(batch, row));
+      CO_ASSIGN_OR_RETURN(applied_record, co_await replay_mutations(batch, row, cell));
       continue;
     }
     RowKey extended_row = row;
@@ -413,8 +464,8 @@ Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, StoredBatch b
     const Result<StoredBatch> extended_batch =
         co_await extend_batch(late_writes, *metadata, batch, *missing_tables);
     if (!extended_batch) {
-      if (!is_applied && has_read_tables(schema, batch)) {
-        CO_RETURN_IF_ERROR(co_await replay_mutations(batch, row));
+      if (!applied_record && has_read_tables(schema, batch)) {
+        CO_RETURN_IF_ERROR(co_await replay_mutations(batch, row, cell));
       }
       co_return std::unexpected(extended_batch.error());
     }
@@ -427,10 +478,10 @@ Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, StoredBatch b
     options.is_replay = true;  // No size limit applies.
     CO_RETURN_IF_ERROR(
         co_await write_row(extended_row, encode_row(row.position, {&cell, 1}, {}), options));
-    is_applied = false;
+    applied_record.reset();
   }
   replayed_batch_count_.increment();
-  co_return co_await delete_record(Record(1, row));
+  co_return co_await delete_record(std::move(*applied_record));
 }
 
 Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, const StoredBatch& batch,
@@ -453,9 +504,9 @@ Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, const StoredBatch& 
   if (has_alias_mutation(batch)) {
     co_return co_await replay_alias_batch(row, cell, batch, read_row.write_consistency);
   }
-  CO_RETURN_IF_ERROR(co_await replay_mutations(batch, row));
+  CO_ASSIGN_OR_RETURN(Record record, co_await replay_mutations(batch, row, cell));
   replayed_batch_count_.increment();
-  co_return co_await delete_record(Record(1, row));
+  co_return co_await delete_record(std::move(record));
 }
 
 // The read repairs the row to a quorum first, so a replay that has begun is always completed.
@@ -611,11 +662,17 @@ Task<> BatchLog::replay_periodically() {
     const bool has_new_buckets = std::exchange(topology_epoch, metadata->get_topology().epoch) !=
                                  metadata->get_topology().epoch;
     const int64_t previous_time = std::exchange(pass_time, get_wall_microseconds());
-    if (has_new_buckets || pass_time < previous_time || pass_count % kPassesPerFullPass == 0) {
+    const auto tables = list_batch_logs(metadata->get_schema());
+    // A replay from a dropped log may have copied an old record to another one.
+    const bool has_dropped_log = std::ranges::any_of(
+        std::views::keys(replayed_times_),
+        [&](TableId id) { return std::ranges::count(tables, id, &TableSchema::table_id) == 0; });
+    if (has_new_buckets || has_dropped_log || pass_time < previous_time ||
+        pass_count % kPassesPerFullPass == 0) {
       replayed_times_.clear();
       unfinished_replays_.clear();
     }
-    for (const auto& table : list_batch_logs(metadata->get_schema())) {
+    for (const auto& table : tables) {
       int64_t& replayed_time = replayed_times_[table->table_id];
       const int64_t now = get_wall_microseconds();
       const int64_t end_time = now - to_microseconds(kReplayDelay);

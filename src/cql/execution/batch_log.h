@@ -54,7 +54,7 @@ class BatchLog {
     Timestamp timestamp = 0;
   };
   // A stored batch has a row in each of its keyspaces, so that dropping one leaves the others
-  // whole.
+  // whole. They have one bucket and position.
   using Record = std::vector<RowKey>;
 
   BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
@@ -132,8 +132,11 @@ class BatchLog {
   // Raises `progress` to a quorum, or else to a local one.
   Task<Result<>> advance_replay(const StoredMutation& stored, WallSeconds creation_time,
                                 TableId log_table_id, ReplayProgress& progress);
-  // Succeeds once a quorum has each mutation.
-  Task<Result<>> replay_mutations(const StoredBatch& batch, const RowKey& row);
+  // Returns `row` and its counterparts in the logs of the other keyspaces of `batch`, in the order
+  // of store_batch(). Errors: not_ready: this node does not know such a log yet.
+  Result<Record> list_record_rows(const StoredBatch& batch, const RowKey& row) const;
+  // Succeeds once a quorum has each mutation. Returns the rows that may have the record `cell`.
+  Task<Result<Record>> replay_mutations(const StoredBatch& batch, const RowKey& row, Cell cell);
 
   cluster::ClusterService& cluster_;
   replication::Coordinator& coordinator_;

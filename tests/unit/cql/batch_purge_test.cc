@@ -480,6 +480,20 @@ TEST_F(BatchPurgeTest, InterruptedReplayCompletesAfterTheGracePeriod) {
   EXPECT_EQ(count_partial_batches(), 0);
 }
 
+// Some batches have stored only their first row, which is in the dropped keyspace.
+TEST_F(BatchPurgeTest, DropOfAKeyspaceLeavesTheOtherPartsWhole) {
+  create_keyspace("audit", kNodeCount);
+  ASSERT_OK(execute_query(format_batch(0, {"audit.t"})));
+  leave_batches_unfinished({"audit.t", "k.t"});
+  simulation_.run_for(100s);
+  ASSERT_GT(count_rows("b > 0", "audit.t"), 0);
+  // It is committed, even if it times out.
+  std::ignore = execute_query("DROP KEYSPACE audit");
+  ASSERT_FALSE(execute_query("SELECT * FROM audit.t"));
+  restart_stopped_nodes();
+  EXPECT_EQ(count_partial_batches(), 0);
+}
+
 TEST_F(BatchPurgeTest, SchemaChangesLeaveTheOtherPartsWhole) {
   create_table("k.truncated");
   create_table("k.dropped");
