@@ -54,9 +54,28 @@ Task<Timestamp> find_needed_floor(const PurgeCore& core, const TableSchema& tabl
   co_return floor;
 }
 
-Task<NeededFloors> list_needed_floors(const PurgeCore& core, WallSeconds purge_time) {
+// The floors of `change` were computed with the options of `old_schema`, or with later ones.
+Result<> check_write_ages(const Schema& old_schema, const Schema& schema,
+                          const FloorChange& change) {
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      if (!change.raised_floors.contains(table->table_id)) continue;
+      const auto old_table = old_schema.find_table(keyspace_name, name);
+      const int32_t max_age = get_max_write_age_seconds(table->options);
+      if (old_table != nullptr && max_age <= get_max_write_age_seconds(old_table->options))
+        continue;
+      return make_error(ErrorCode::conflict, "table {}.{} now has max_write_age_seconds={}",
+                        keyspace_name, name, max_age);
+    }
+  }
+  return {};
+}
+
+Task<NeededFloors> list_needed_floors(const PurgeCore& core, WallSeconds purge_time,
+                                      uint64_t min_change_count) {
   const std::shared_ptr<const Schema> schema = core.cluster->get_metadata()->share_schema();
   NeededFloors floors;
+  if (schema->change_count < min_change_count) co_return floors;
   for (const auto& [keyspace_name, keyspace] : schema->keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
       if (!uses_timestamp_floor(*schema, *table)) continue;
@@ -136,9 +155,9 @@ FloorInstallation FloorService::find_installation(WallSeconds time) const {
   return {};
 }
 
-Task<Result<NeededFloors>> FloorService::collect_local_floors() {
-  const auto list_floors = [this, purge_time = clock_.get_purge_seconds()] {
-    return list_needed_floors(cores_[get_core_id()], purge_time);
+Task<Result<NeededFloors>> FloorService::collect_local_floors(uint64_t min_change_count) {
+  const auto list_floors = [=, this, purge_time = clock_.get_purge_seconds()] {
+    return list_needed_floors(cores_[get_core_id()], purge_time, min_change_count);
   };
   NeededFloors floors;
   for (const NeededFloors& core_floors : co_await run_on_all_cores(list_floors)) {
@@ -155,9 +174,10 @@ Task<Result<NeededFloors>> FloorService::collect_needed_floors(NeededFloorsReque
   const MonotonicTime deadline = get_monotonic_time() + request.timeout_ms * 1ms;
   const size_t fan_out = cluster::get_fan_out(nodes.size());
   std::vector<Task<Result<NeededFloors>>> calls;
-  calls.push_back(collect_local_floors());
+  calls.push_back(collect_local_floors(request.min_change_count));
   for (size_t child_index = 0; child_index < fan_out; ++child_index) {
-    NeededFloorsRequest child_request{.timeout_ms = request.timeout_ms / 2};
+    NeededFloorsRequest child_request{.timeout_ms = request.timeout_ms / 2,
+                                      .min_change_count = request.min_change_count};
     for (size_t index = child_index + fan_out; index < nodes.size(); index += fan_out) {
       child_request.delegated_nodes.push_back(nodes[index]);
     }
@@ -177,7 +197,8 @@ Task<Result<>> FloorService::raise_floors() {
   cluster::ClusterService& cluster = *cores_[0].cluster;
   const auto metadata = cluster.get_metadata();
   if (!is_feature_enabled(metadata->get_schema(), Feature::timestamp_floors)) co_return Result<>();
-  NeededFloorsRequest request{.timeout_ms = kCallTimeout / 1ms};
+  NeededFloorsRequest request{.timeout_ms = kCallTimeout / 1ms,
+                              .min_change_count = metadata->get_schema().change_count};
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
     if (node.id == metadata->get_local_node_id() || !cluster.is_node_up(node.id)) continue;
     request.delegated_nodes.push_back(node.id);
@@ -206,7 +227,9 @@ Task<Result<>> FloorService::raise_floors() {
     }
   }
   if (change.raised_floors.empty()) co_return Result<>();
-  CO_RETURN_IF_ERROR(co_await cluster.change_schema(change));
+  CO_RETURN_IF_ERROR(co_await cluster.change_schema(change, [&](const Schema& schema) {
+    return check_write_ages(metadata->get_schema(), schema, change);
+  }));
   raise_times_ = std::move(raise_times);
   raise_count_.increment(change.raised_floors.size());
   co_return Result<>();

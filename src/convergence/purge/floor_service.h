@@ -43,7 +43,7 @@ class FloorService {
  private:
   Task<> confirm_loaded_floors();
   Task<> record_installation();
-  Task<Result<NeededFloors>> collect_local_floors();
+  Task<Result<NeededFloors>> collect_local_floors(uint64_t min_change_count);
   Task<Result<NeededFloors>> collect_needed_floors(NeededFloorsRequest request);
   Task<> run_schedule();
   Task<> run_estimation();

@@ -95,7 +95,9 @@ struct NeededFloorsRequest {
 
   std::vector<NodeId> delegated_nodes;
   uint32_t timeout_ms = 0;
-  WIDECORE_FIELDS(delegated_nodes, timeout_ms)
+  // A core with an earlier schema reports nothing, because its options may be outdated.
+  uint64_t min_change_count = 0;
+  WIDECORE_FIELDS(delegated_nodes, timeout_ms, min_change_count)
 };
 
 // Returns the estimated floors that cover all that the node has purged. The node first applies the

@@ -157,6 +157,24 @@ TEST_F(TimestampFloorTest, HoldKeepsTheFloorFromRising) {
   write_to_all(format_insert("b", 1));
 }
 
+// The collection of the floors waits for node 2.
+TEST_F(TimestampFloorTest, FloorOfAnEarlierWriteAgeIsNotCommitted) {
+  delete_partition(start_time_);
+  advance_clocks(2 * kMargin + 1s);
+  ASSERT_OK(run_round("a"));
+  for (size_t node = 0; node < kNodeCount; ++node) flush_node(node);
+  simulation.set_link_delay(cluster.get_machine(2), cluster.get_machine(0), 900ms);
+  std::optional<Result<>> status;
+  cluster.get_machine(0).spawn_task([&]() -> Task<> {
+    status = co_await cluster.get_node(0).get_services().purge->get_floor_service().raise_floors();
+  });
+  simulation.run_for(10ms);
+  ASSERT_OK(execute_query(1, "ALTER TABLE t WITH max_write_age_seconds = 2147483647"));
+  ASSERT_TRUE(simulation.run_until([&] { return status.has_value(); }, 1min));
+  EXPECT_EQ(get_error_code(*status), ErrorCode::conflict);
+  EXPECT_EQ(get_floor(), kMissingTimestamp);
+}
+
 TEST_F(TimestampFloorTest, ReplicaThatMissedTheRaiseDelaysThePurge) {
   delete_partition(start_time_);
   advance_clocks(2 * kMargin + 1s);
