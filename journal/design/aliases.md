@@ -120,6 +120,8 @@ The fault test on real processes gave all its writes two constant timestamps, wh
 The first version also forgot the bound with `DROP ALIAS` and in a restore, which doubled as the way out after clocks had been far ahead. The bound now stays with the table, a restore raises it
 like a floor, and `reset-purge-fence` lowers one that is more than 72 hours ahead. A table option would have carried it in `schema.cql` too, but would let a copied `CREATE TABLE` set it by accident.
 
+The [bugs of aliases](../bugs/aliases) have since changed parts of this section and the next: writes reach a quorum, an added table is empty, and step 1 completes the batches too.
+
 ## Logged batches
 
 A review found that the replay of a failed logged batch wrote only the tables of its record. A job that copied the old table before the replay loaded a part of the batch, for good.

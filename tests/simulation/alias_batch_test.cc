@@ -349,6 +349,7 @@ TEST_F(FailedAliasBatchTest, AcknowledgedBatchLeavesNoRecordOfAnEarlierAttempt) 
   execute_statements({kSwitch});
   ASSERT_TRUE(simulation_.run_until([&] { return reply.has_value(); }, 5s));
   ASSERT_OK(*reply);
+  delay_remote_link(2, 0s);
   simulation_.run_for(1s);
   EXPECT_EQ(count_records(), 0);
 }

@@ -6,7 +6,7 @@ namespace {
 
 class AliasDeliveryTest : public TwoDatacenterAliasTest {
  protected:
-  static constexpr size_t kRowCount = 200;
+  static constexpr size_t kRowCount = 500;
 
   void SetUp() override {
     TwoDatacenterAliasTest::SetUp();
@@ -19,13 +19,13 @@ class AliasDeliveryTest : public TwoDatacenterAliasTest {
     simulation_.isolate_machine(*machines_[node]);
     simulation_.run_for(10s);
     for (size_t key = 0; key < kRowCount; ++key) {
-      std::string padding(10_KiB, 'p');
+      std::string padding(40_KiB, 'p');
       for (char& character : padding) character += simulation_.get_random().draw_below(10);
       ASSERT_OK(execute_query(
           node, fmt::format("INSERT INTO {} (k, padding) VALUES ({}, '{}')", table, key, padding),
           level));
     }
-    simulation_.set_send_bandwidth(*machines_[node], 500_KiB);
+    simulation_.set_send_bandwidth(*machines_[node], 2_MiB);
     simulation_.heal_network();
   }
   void repeat_statement(std::string_view text) {

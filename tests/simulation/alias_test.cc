@@ -157,6 +157,27 @@ TEST_P(OverlappingAliasWriteTest, WriteThatEndsAfterTheChangeReachesTheAddedTabl
   EXPECT_THAT(select_values(1, "SELECT v FROM ks.v2 WHERE k = 2"), IsEmpty());
 }
 
+// Its confirmation is refused, and the new column must not fail the write.
+TEST_F(AliasTest, JsonInsertThatEndsAfterANewColumnSucceeds) {
+  ASSERT_OK(execute_query(0, kInsert));
+  simulation.run_for(1s);
+  const auto count_writes = [&] {
+    return cluster.read_metric(1, "widecore_replica_requests_total", {{"operation", "write"}});
+  };
+  const double initial_count = count_writes();
+  std::optional<DirectReply> reply;
+  client.spawn_task([&]() -> Task<> {
+    reply = co_await send_query(0, R"(INSERT INTO ks.a JSON '{"k": 1}' USING TIMEOUT 30s)",
+                                ConsistencyLevel::quorum);
+  });
+  while (count_writes() == initial_count) simulation.run_for(5us);
+  cluster.get_machine(0).pause_process();
+  ASSERT_OK(execute_query(1, "ALTER TABLE ks.v1 ADD other int"));
+  cluster.get_machine(0).resume_process();
+  ASSERT_TRUE(simulation.run_until([&] { return reply.has_value(); }, 60s));
+  EXPECT_OK(reply->message);
+}
+
 TEST_F(AliasTest, RefreshWorksBesideADeadNode) {
   cluster.get_machine(0).kill_process();
   for (const std::string_view statement :
@@ -180,12 +201,11 @@ TEST_F(AliasTest, ChangeDoesNotTransferTheTombstonesOfCompletedBatches) {
   }
   ASSERT_OK(execute_query(1, kAddNewTable));
   ASSERT_OK(execute_query(1, kSwitch));
-  const auto count_bytes = [&] {
-    return cluster.read_metric(2, "widecore_network_sent_bytes_total");
-  };
-  const double initial_bytes = count_bytes();
+  // The tombstones would take several seconds.
+  for (const size_t node : {1, 2}) simulation.set_send_bandwidth(cluster.get_machine(node), 20_KiB);
+  const Duration start_time = simulation.get_elapsed_time();
   ASSERT_OK(execute_query(1, "ALTER ALIAS ks.a FOR v2"));
-  EXPECT_LT(count_bytes() - initial_bytes, 4 * kBatchCount);
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 1s);
 }
 
 TEST_F(AliasTest, DelayedStatementDoesNotUndoASwitch) {
