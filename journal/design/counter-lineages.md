@@ -33,7 +33,7 @@ It starts with feature level 6, since snapshots that two releases restore must g
 
 - A counter in use gains 55 to 85 bytes for each lineage that leads it, and up to 500 with many row sets. With three leaders that reboot monthly, that is 2 to 3 KB a year. The upgrade starts one too.
 - A lineage also ends with a crash under counter load, and with each restart if `runtime_directory` does not outlive the container.
-- A deletion from a client whose clock is before the leader's boot does not remove what that leader has counted.
+- A client whose clock is before the leader's boot could at first not delete its own increments. So the lineage's start is lowered for its requests, by their lag rounded up to a power of two. A restored deletion after that time then removes the group, as it would remove that client's write to any other table.
 
 ## What remains
 

@@ -15,6 +15,8 @@ The first four options were compared in models without shards or folds. The grow
 
 A limit would have ended a workload that ran for ever in release 0.4.0. But a base ignores the timestamps of the shards that it replaces. Once a raised shard is settled, every further deletion
 covers it together with the older base, so the two can be merged. No format or merge rule had to change.
+The limit now bounds only a rate: 16,384 unsettled shards, which is about 20 resets per second beside one static counter. Beside a dead replica nothing settles, so it bounds the resets of the whole outage.
+One simulation reached the limit, got `Overloaded`, and had at most 3 cells once the horizon had passed. It took 16 s, so only the count is tested.
 
 Three variants of the raised group were dropped by reasoning:
 
@@ -31,4 +33,4 @@ A deletion below the settled limit could split a statement. The first version ra
 
 ## Checks
 
-Seeds 1 to 1,800 passed with `--counters`, with about 9 folds each, against 1 before. Four planted bugs cover the levels and the timestamps, and directed tests catch each.
+Seeds 1 to 3,000 passed with `--counters`, with about 9 folds each, against 1 before. Four planted bugs cover the levels and the timestamps, and directed tests catch each.

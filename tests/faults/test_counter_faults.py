@@ -34,6 +34,8 @@ from harness.cluster import (
 )
 from harness.releases import PREVIOUS_RELEASE, run_release_cluster, wait_until_upgraded
 
+FIRST_RELEASE_WITH_COUNTERS = "0.4.0"
+
 
 def wait_for_increments(load: CounterLoad, count: int = 300) -> None:
     expected_count = load.count_outcomes()[Outcome.OK] + count
@@ -100,6 +102,19 @@ def test_counter_tables_need_all_nodes_upgraded(tmp_path: Path) -> None:
         session.execute(create_table)
         session.execute("UPDATE ks.t SET total = total + 2 WHERE k = 1")
         assert select_rows(session, "SELECT total FROM ks.t") == [(2,)]
+
+
+def test_increments_count_once_through_a_rolling_upgrade(tmp_path: Path) -> None:
+    options = ClusterOptions(3, 1, "128M", {"purge_margin_s": 4})
+    with run_release_cluster(FIRST_RELEASE_WITH_COUNTERS, tmp_path, options) as cluster:
+        with CounterLoad(cluster.open_session(), [node.address for node in cluster.nodes]) as load:
+            for node in cluster.nodes:
+                wait_for_increments(load)
+                cluster.stop_node_safely(node)
+                cluster.start_node(node)
+            wait_until_upgraded(cluster)
+            wait_for_increments(load)
+        assert not load.list_violations(cluster.open_session())
 
 
 @pytest.mark.parametrize(

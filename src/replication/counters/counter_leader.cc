@@ -13,6 +13,8 @@ constexpr size_t kMaxBatchBytes = 32_KiB;
 // Batches outlive the requests that time out, so admission control does not bound them.
 constexpr size_t kMaxQueuedBytes = 8_MiB;
 constexpr size_t kBatchOverheadBytes = 512;
+// About 900 KiB in one counter, which every round reads.
+constexpr size_t kMaxRaisedShardCount = 16384;
 constexpr size_t kMaxConcurrentFoldCount = 16;
 constexpr Duration kFoldTimeout = 2s;
 // A lineage that started further in the future has a time from before a correction of the clocks.
@@ -205,6 +207,13 @@ Task<Result<>> CounterLeader::run_round(const PartitionId& partition_id, Token t
     co_return status;
   }
   const ByteBuffer partition = co_await counters.encode_totals(writer, bounds);
+  if (counters.get_max_raised_shard_count() > kMaxRaisedShardCount) {
+    co_return make_error(ErrorCode::overloaded,
+                         "a counter was incremented together with over {} counters that were "
+                         "deleted after the purge horizon; increment it in a separate request, or "
+                         "retry once the horizon has passed those deletions",
+                         kMaxRaisedShardCount);
+  }
   CO_ASSIGN_OR_RETURN(const auto map, find_replica_map(key));
   options.requires_local_replica = true;
   batch.has_started_write = true;

@@ -28,6 +28,7 @@ class CounterLeader {
 
   // The contract is that of Coordinator::write() with RequestOptions::is_increment. Further errors,
   // with nothing applied: not_ready, io_error, corruption: the local replica cannot be read.
+  // overloaded: too many deltas are queued, or a counter has too many raised shards.
   Task<Result<>> apply_deltas(Mutation mutation, RequestOptions options);
 
  private:

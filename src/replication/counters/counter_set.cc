@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <tuple>
 
 #include "base/assert.h"
@@ -217,6 +218,7 @@ Task<> CounterSet::add_deltas(Bytes partition) {
         state.deltas.back().statement_id != statement_id) {
       state.deltas.push_back({row_set_id, statement_id});
     }
+    min_delta_timestamp_ = std::min(min_delta_timestamp_, cell.liveness.timestamp);
     state.deltas.back().amount += load_big_endian<uint64_t>(cell.value.data());
     co_await yield_if_needed();
   }
@@ -364,11 +366,17 @@ Task<> CounterSet::resolve_row_set_ids(Timestamp min_continued_group) {
 
 // Raised shards do not count here, so a recent timestamp does not spread through a static counter.
 Task<> CounterSet::select_timestamps(CounterWriter writer, TimestampBounds bounds) {
+  // A client whose clock is before the start of the lineage must be able to delete its increments.
+  // The lag is rounded up, because each distinct timestamp can cost a raised shard.
+  Timestamp start = writer.min_timestamp;
+  if (min_delta_timestamp_ < start) {
+    start -= static_cast<Timestamp>(std::bit_ceil<uint64_t>(start - min_delta_timestamp_));
+  }
   for (auto& [key, state] : counters_) {
     if (state.deltas.empty()) continue;
-    state.group_timestamp = find_own_timestamp(state.cells, writer, bounds.min_continued_group)
-                                .value_or(std::max({state.tombstone.timestamp + 1,
-                                                    bounds.min_new_group, writer.min_timestamp}));
+    state.group_timestamp =
+        find_own_timestamp(state.cells, writer, bounds.min_continued_group)
+            .value_or(std::max({state.tombstone.timestamp + 1, bounds.min_new_group, start}));
     if (state.group_timestamp > bounds.max_settled) {
       for (const Delta& delta : state.deltas) {
         Timestamp& timestamp =
@@ -386,6 +394,14 @@ void CounterSet::update_shards(State& state, const CounterWriter& writer, Timest
   const Group raised_group =
       collect_group(state.cells, compute_raised_group_id(writer, state.group_timestamp));
   const uint64_t generation = select_generation(group, writer);
+  size_t unsettled_count = 0;
+  for (const CounterShard& shard : raised_group.shards) {
+    if (std::cmp_greater(shard.generation, max_settled)) {
+      ++unsettled_count;
+    } else {
+      state.fold_limit.raised_generation = shard.generation + 1;
+    }
+  }
   for (const Delta& delta : state.deltas) {
     const auto unsettled = statement_timestamps_.find(delta.statement_id);
     const Timestamp timestamp =
@@ -408,17 +424,15 @@ void CounterSet::update_shards(State& state, const CounterWriter& writer, Timest
     auto* entry = std::ranges::lower_bound(shards, shard, {}, &Shards::value_type::first);
     if (entry == shards.end() || !has_equal_path(entry->first, shard)) {
       entry = shards.emplace(entry, shard, timestamp);
+      if (shard.group_id == raised_group.base.group_id) {
+        max_raised_shard_count_ = std::max(max_raised_shard_count_, ++unsettled_count);
+      }
     }
     ++entry->first.version;
     entry->first.total += delta.amount;
   }
   if (!group.shards.empty() && group.shards.front().generation < generation) {
     state.fold_limit.generation = generation;
-  }
-  for (const CounterShard& shard : raised_group.shards) {
-    if (std::cmp_less_equal(shard.generation, max_settled)) {
-      state.fold_limit.raised_generation = shard.generation + 1;
-    }
   }
   needs_fold_ |= state.needs_fold();
 }

@@ -59,6 +59,8 @@ class CounterSet {
   // Returns a partition with the deletions, and with the new totals of the shards of `writer`. The
   // stored data must include the last version of each of those that any replica can have.
   Task<ByteBuffer> encode_totals(CounterWriter writer, TimestampBounds bounds);
+  // The most unsettled raised shards of a counter to which encode_totals() has added one.
+  size_t get_max_raised_shard_count() const { return max_raised_shard_count_; }
   // Returns the row set for the next round. Call it only after the write has succeeded.
   std::optional<SharedRowSet> take_shared_row_set() { return std::move(shared_row_set_); }
   // Whether encode_totals() has met shards that encode_fold() would replace.
@@ -116,6 +118,8 @@ class CounterSet {
   std::deque<ByteBuffer> stored_partitions_;
   std::vector<ByteBuffer> other_changes_;  // The parts of the requests that are not deltas.
   Timestamp partition_deletion_timestamp_ = kMissingTimestamp;
+  Timestamp min_delta_timestamp_ = std::numeric_limits<Timestamp>::max();
+  size_t max_raised_shard_count_ = 0;
   bool needs_fold_ = false;
 
   std::optional<SharedRowSet> shared_row_set_;

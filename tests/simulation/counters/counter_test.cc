@@ -19,7 +19,7 @@ namespace {
 using enum ConsistencyLevel;
 using testing::ElementsAre;
 
-MATCHER(IsUnavailable, "") { return !arg && arg.error().code == ErrorCode::unavailable; }
+MATCHER(is_unavailable, "") { return !arg && arg.error().code == ErrorCode::unavailable; }
 
 size_t count_cells(CellCursor cursor) {
   size_t cell_count = 0;
@@ -168,11 +168,11 @@ TEST_F(CounterTest, IsolatedNodeNeitherCountsNorDeletes) {
   cluster.isolate_node(0);
   simulation.run_for(10s);
   for (const ConsistencyLevel level : {any, one, local_one, two, local_quorum, quorum}) {
-    EXPECT_THAT(add_delta(0, 10, level), IsUnavailable());
-    EXPECT_THAT(execute_query(0, "DELETE FROM ks.t WHERE k = 'k'", level), IsUnavailable());
+    EXPECT_THAT(add_delta(0, 10, level), is_unavailable());
+    EXPECT_THAT(execute_query(0, "DELETE FROM ks.t WHERE k = 'k'", level), is_unavailable());
   }
   ASSERT_OK(add_delta(1, 100, one));
-  EXPECT_THAT(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", three), IsUnavailable());
+  EXPECT_THAT(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", three), is_unavailable());
   cluster.end_isolations();
   wait_for_all_nodes();
   EXPECT_EQ(read_total(2), 101);
@@ -226,6 +226,12 @@ TEST_F(CounterTest, RepeatedDeletionRemovesNoLaterIncrement) {
     ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, offset - 3100ms));
     EXPECT_EQ(read_total(2), 10) << to_seconds(offset);
   }
+}
+
+TEST_F(CounterTest, SlowClientDeletesItsIncrementJustAfterTheLeaderHasBooted) {
+  ASSERT_OK(add_delta(0, 1, quorum, -2min));
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, -2min));
+  EXPECT_EQ(read_total(2), std::nullopt);
 }
 
 TEST_F(CounterTest, DeletionThroughASlowNodeKeepsItsTimestamp) {

@@ -81,6 +81,7 @@ struct Leader {
     co_await counters.add_stored_data(ByteBuffer(store));
     const std::string write((co_await counters.encode_totals(writer, bounds)).view());
     store = merge_changes({store, write});
+    raised_shard_count = counters.get_max_raised_shard_count();
     shared_row_set = counters.take_shared_row_set();
     if (counters.needs_fold()) pending_fold = co_await counters.copy_foldable_counters();
     co_return write;
@@ -101,6 +102,7 @@ struct Leader {
   CounterSet::TimestampBounds bounds{.max_settled = 0, .min_new_group = 0};
   std::optional<SharedRowSet> shared_row_set;
   std::optional<CounterSet> pending_fold;
+  size_t raised_shard_count = 0;  // Of the last round.
 };
 
 // Runs random rounds, in which statement N adds bit N to each of its counters. Each write is
@@ -319,6 +321,22 @@ TEST(CounterSetTest, FoldsBoundAStaticCounterWhoseRowsAreReset) {
     EXPECT_LE(list_live_cells(leader.store, {2}).size(), 10);
     EXPECT_EQ(read_total(leader.store, {kStaticRow}), kStepCount * kRowCount);
     EXPECT_EQ(read_total(leader.store, {2}), kStepCount);
+  });
+}
+
+// The leader refuses a round above a limit, so settled shards must not count before their fold.
+TEST(CounterSetTest, CountsOnlyUnsettledRaisedShardsOfARoundThatAddsOne) {
+  run_in_simulation([]() -> Task<> {
+    Leader leader;
+    co_await leader.increment_with_static_row(1);
+    for (Timestamp step = 1; step <= 6; ++step) {
+      if (step == 6) leader.bounds = {.max_settled = 35, .min_new_group = 35};
+      leader.store = merge_changes({leader.store, make_row_deletion(0, 1, 10 * step)});
+      co_await leader.increment_with_static_row(1);
+      EXPECT_EQ(leader.raised_shard_count, step == 6 ? 3 : step);
+      co_await leader.increment_with_static_row(2);
+      EXPECT_EQ(leader.raised_shard_count, 0);
+    }
   });
 }
 
