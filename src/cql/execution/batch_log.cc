@@ -612,11 +612,15 @@ Task<std::map<std::string, ByteBuffer>> BatchLog::list_record_ranges(const Table
   keys.reserve(kBucketCount);
   for (int bucket = 0; bucket < kBucketCount; ++bucket) keys.push_back(make_bucket_key(bucket));
   std::map<std::string, ByteBuffer> ranges_by_bucket;
-  const Result<RowPositions> rows = co_await list_live_rows(cluster_, coordinator_, table, keys);
+  // The rows before these are completed batches that a backup retains.
+  ByteBuffer ranges;
+  append_time_range(ranges, 0);
+  const Result<RowPositions> rows =
+      co_await list_live_rows(cluster_, coordinator_, table, keys, ranges);
   if (!rows) {
     log_info("reading the whole batch log of keyspace {}: {}", table.keyspace,
              rows.error().message);
-    for (const std::string& key : keys) append_time_range(ranges_by_bucket[key], 0);
+    for (const std::string& key : keys) ranges_by_bucket[key] = ByteBuffer(ranges.view());
     co_return ranges_by_bucket;
   }
   for (const auto& [key, positions] : *rows) {

@@ -26,7 +26,8 @@ struct LiveRowRequest {
   TableId table_id;
   MetadataEpoch placement_version;
   std::vector<std::string> keys;
-  WIDECORE_FIELDS(keyspace, table_id, placement_version, keys)
+  std::string ranges;  // See Slice::ranges.
+  WIDECORE_FIELDS(keyspace, table_id, placement_version, keys, ranges)
 };
 
 class LocalRowReader {
@@ -34,7 +35,7 @@ class LocalRowReader {
   LocalRowReader(replication::Coordinator& coordinator, const ReplicaMap& replica_map, NodeId node)
       : coordinator_(coordinator), replica_map_(replica_map), node_(node) {}
 
-  Task<Result<>> read_partition(PartitionKey key);
+  Task<Result<>> read_partition(PartitionKey key, Bytes ranges);
   RowPositions take_rows() { return std::move(rows_); }
 
  private:
@@ -46,7 +47,7 @@ class LocalRowReader {
   size_t row_count_ = 0;
 };
 
-Task<Result<>> LocalRowReader::read_partition(PartitionKey key) {
+Task<Result<>> LocalRowReader::read_partition(PartitionKey key, Bytes ranges) {
   const std::span<const NodeId> replicas = replica_map_.get_replicas(key.token);
   const size_t index = std::ranges::find(replicas, node_) - replicas.begin();
   if (index == replicas.size()) co_return Result<>();
@@ -56,7 +57,8 @@ Task<Result<>> LocalRowReader::read_partition(PartitionKey key) {
   if (index < std::numeric_limits<uint64_t>::digits) {
     options.required_replica_mask = uint64_t{1} << index;
   }
-  ReadCommand command{.key = key, .now = get_wall_seconds(), .bypass_cache = true};
+  ReadCommand command{
+      .key = key, .slice = {.ranges = ranges}, .now = get_wall_seconds(), .bypass_cache = true};
   ByteBuffer unread_ranges;
   while (true) {
     CO_ASSIGN_OR_RETURN(const ReadResult result,
@@ -72,7 +74,7 @@ Task<Result<>> LocalRowReader::read_partition(PartitionKey key) {
     }
     if (!result.has_more) co_return Result<>();
     unread_ranges.clear();
-    intersect_ranges({}, {.start = result.resume_position}, unread_ranges);
+    intersect_ranges(ranges, {.start = result.resume_position}, unread_ranges);
     command.slice.ranges = unread_ranges;
     co_await yield_if_needed();
   }
@@ -90,7 +92,8 @@ Task<Result<RowPositions>> read_local_rows(cluster::ClusterService& cluster,
   for (std::span<const std::string> keys = request.keys; !keys.empty();) {
     std::vector<Task<Result<>>> reads;
     for (; !keys.empty() && reads.size() < kMaxConcurrentReads; keys = keys.subspan(1)) {
-      reads.push_back(reader.read_partition({request.table_id, compute_token(keys[0]), keys[0]}));
+      reads.push_back(reader.read_partition({request.table_id, compute_token(keys[0]), keys[0]},
+                                            request.ranges));
     }
     CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(reads)));
   }
@@ -137,7 +140,8 @@ void register_live_row_handler(cluster::ClusterService& cluster,
 
 Task<Result<RowPositions>> list_live_rows(cluster::ClusterService& cluster,
                                           replication::Coordinator& coordinator,
-                                          const TableSchema& table, std::vector<std::string> keys) {
+                                          const TableSchema& table, std::vector<std::string> keys,
+                                          Bytes ranges) {
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is held across an await.
   const auto metadata = cluster.get_metadata();
   const auto replica_map = metadata->find_replica_map(table.keyspace);
@@ -147,7 +151,8 @@ Task<Result<RowPositions>> list_live_rows(cluster::ClusterService& cluster,
     const std::span<const NodeId> replicas = replica_map->get_replicas(compute_token(key));
     query->unanswered_nodes.insert(replicas.begin(), replicas.end());
   }
-  query->request = {table.keyspace, table.table_id, replica_map->get_version(), std::move(keys)};
+  query->request = {table.keyspace, table.table_id, replica_map->get_version(), std::move(keys),
+                    std::string(ranges)};
   for (const NodeId id : std::set(query->unanswered_nodes)) {
     spawn(query_node(cluster, coordinator, id, query));
   }

@@ -26,11 +26,12 @@ using RowPositions = std::map<std::string, std::set<std::string>>;
 void register_live_row_handler(cluster::ClusterService& cluster,
                                replication::Coordinator& coordinator);
 
-// Returns the rows of the partitions `keys` of `table` that are live on any of some replicas. Every
-// QUORUM and LOCAL_QUORUM includes one of those. Errors: unavailable: the nodes of a quorum are
-// down, run release 0.4.0, or have too many such rows.
+// Returns the rows in the clustering `ranges` of the partitions `keys` of `table` that are live on
+// any of some replicas. Every QUORUM and LOCAL_QUORUM includes one of those. Errors: unavailable:
+// the nodes of a quorum are down, run release 0.4.0, or have too many such rows.
 Task<Result<RowPositions>> list_live_rows(cluster::ClusterService& cluster,
                                           replication::Coordinator& coordinator,
-                                          const TableSchema& table, std::vector<std::string> keys);
+                                          const TableSchema& table, std::vector<std::string> keys,
+                                          Bytes ranges);
 
 }  // namespace widecore::cql
