@@ -14,4 +14,5 @@ record of drops. A repair that runs across the peer's restart no longer ends the
 **Cost.** A restart of either node within a few seconds of such a repair repeats it.
 
 **Tests.** `UnwitnessedCopyTest.PullsDroppedWritesAgain*` and `RepairsACopiedRangeAgain`. The simulation's `disk_rollback` now also rolls back just after a pull, and
-finds the planted bug `repair_counts_before_an_observation`.
+without the fix 1 of 100 seeds of that kind fails. The first version of the tests passed without the fix: a node that has never sent its peer a write observes it as soon
+as it marks it.

@@ -25,6 +25,7 @@ constexpr Duration kSuspendingAbsence = 16s;
 constexpr size_t kMinNodeCountForSuspensions = 5;
 constexpr int kLostKeyCount = 8;
 constexpr Duration kCopyTimeout = 5s;
+constexpr int kMaxImageCount = 200;
 constexpr Duration kAcceptancePeriod = 3s;
 constexpr std::string_view kDamagedQuorumWaitReason = "too few replicas are intact, because";
 constexpr std::string_view kLostBacklogWaitReason =
@@ -308,7 +309,16 @@ Result<> DiskLossInjector::roll_back_after_copy() {
   // Witnesses detect an image that lacks the new boot.
   if (!simulation_.run_until([&] { return read_state() != earlier_state; }, kCopyTimeout))
     return {};
-  copy_disk(affected_node_);
+  // They also detect one from before their first observation, which precedes the pull.
+  const auto has_stored_rows = [this] {
+    return cluster_.is_witness(affected_node_) &&
+           (cluster_.is_verified(affected_node_) ||
+            cluster_.read_metric(affected_node_, "widecore_repair_stored_bytes_total") != 0);
+  };
+  for (int count = 0; count < kMaxImageCount && !has_stored_rows(); ++count) {
+    copy_disk(affected_node_);
+    simulation_.run_for(2 * settings_.get_operation_latency());
+  }
   const auto has_marks = [this](size_t peer) {
     return cluster_.is_serving(peer) &&
            cluster_.read_metric(peer, "widecore_catch_up_peers_needing_repair") != 0;

@@ -42,20 +42,22 @@ TEST_F(LostQuorumTest, TwoEmptyReplicasWaitForTheOperator) {
 }
 
 TEST_F(LostQuorumTest, SourceThatLosesItsDiskDuringTheRebuildDoesNotCount) {
-  simulation_.partition_machines(*machines_[0], *machines_[2]);
   // Each copy waits for node 0, so the round that has fenced node 2 outlasts its restart.
   simulation_.set_link_delay(*machines_[0], *machines_[1], 300ms);
   wipe_node(1);
   for (const size_t index : {0, 1}) start_node(index);
   ASSERT_TRUE(simulation_.run_until([&] { return is_serving(1); }, 1min));
-  while (read_metric(1, "widecore_recovery_rebuilt_spans_total") == 0) simulation_.run_for(10ms);
+  const auto count_spans = [&] { return read_metric(1, "widecore_recovery_rebuilt_spans_total"); };
+  for (int count = 0; count < 6000 && count_spans() == 0; ++count) simulation_.run_for(10ms);
   wipe_node(2);
-  simulation_.heal_network();
-  simulation_.set_link_delay(*machines_[0], *machines_[1], 300ms);
   start_node(2);
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(2); }, 1min));
+  const double span_count = count_spans();
+  EXPECT_GT(span_count, 0);
   simulation_.run_for(30s);
   simulation_.set_link_delay(*machines_[0], *machines_[1], {});
   expect_wait_for_operator();
+  EXPECT_EQ(count_spans(), span_count);
 }
 
 TEST_F(LostQuorumTest, OneEmptyReplicaIsRebuilt) {

@@ -16,7 +16,9 @@ class UnwitnessedCopyTest : public SafetyFixture, public testing::WithParamInter
  protected:
   void SetUp() override {
     start_cluster({1, 1, 1});
-    simulation_.run_for(GetParam() * 250ms);
+    // A node observes a peer at once when it first sends it a write.
+    for (const size_t index : {0, 1, 2}) ASSERT_OK(write_partition(index, 0, make_partition(0, 1)));
+    simulation_.run_for(5s + GetParam() * 250ms);
     restored_id_ = get_node_id(kRestoredNode);
     image_ = machines_[kRestoredNode]->get_disk().take_snapshot();
   }
