@@ -43,7 +43,6 @@ struct Contents {
   // By core and StorePosition. Each core has its own cache line.
   alignas(64) std::array<std::array<Word, 8>, kMaxCoreCount> store_positions;
   std::array<FileHashes, kMaxFileCount> file_hashes;
-  Word renewal_time;     // Of the monotonic clock, in nanoseconds.
   Word span_byte_count;  // 0 stands for all spans.
   std::array<char, kMaxSpanBytes> span_bytes;
 };
@@ -94,9 +93,6 @@ class PositionFile {
       }
     }
     if (!has_same_files || contents.unsaved_state_mask != 0) invalidate();
-    if (get_monotonic_time() - MonotonicTime(Duration(contents.renewal_time.load())) >
-        kPositionFileLifetime)
-      invalidate();
     contents.unsaved_state_mask = 0;
     for (auto& words : contents.store_positions) {
       if (words[kUnsyncedWriteCountIndex] != 0) words[kLineageIdIndex] = 0;
@@ -209,12 +205,6 @@ void record_boot(uint64_t boot_id) {
 
 void record_rollback_handled() {
   if (PositionFile* const file = find_position_file()) file->contents.has_unhandled_rollback = 0;
-}
-
-void renew_position_file() {
-  if (PositionFile* const file = find_position_file()) {
-    file->contents.renewal_time = get_monotonic_time().time_since_epoch().count();
-  }
 }
 
 void invalidate_position_file() {

@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "runtime/clock.h"
 #include "runtime/task.h"
 
 // The position file records how far the data directory of this process has been written. It is
@@ -53,9 +52,6 @@ PositionEvidence get_position_evidence();
 void record_boot(uint64_t boot_id);
 // Until this call, a `rolled_back` verdict is repeated at the next start.
 void record_rollback_handled();
-// The file is valid only for this long after the last call of renew_position_file().
-inline constexpr Duration kPositionFileLifetime = 20s;
-void renew_position_file();
 // Turns a `valid` verdict into `absent`, because another process may have run as this node.
 void invalidate_position_file();
 // A valid file keeps the last process's values of these two; any other starts without them.

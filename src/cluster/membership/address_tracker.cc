@@ -97,7 +97,6 @@ Task<Result<>> AddressTracker::fence_predecessor(bool has_data,
       break;
     }
   }
-  if (progress_.is_predecessor_stopped()) co_await sleep_for(kPositionFileLifetime);
   CO_RETURN_IF_ERROR(co_await claim_identity());
   is_predecessor_vote_fenced_ = true;
   co_return Result<>();

@@ -2,7 +2,6 @@
 
 #include "base/logging.h"
 #include "convergence/purge/purge_service.h"
-#include "runtime/position_file.h"
 
 namespace widecore::convergence {
 namespace {
@@ -74,7 +73,6 @@ Task<> Witness::run_observation_loop() {
       neighbors_ = list_replica_neighbors(*metadata);
       neighbors_epoch = metadata->get_epoch();
     }
-    renew_position_file();
     // These captures block on a frozen core while other cores acknowledge writes. The witnessed
     // positions are then outdated, so this wait must not cause decline_fence().
     const DiskPosition local_position = co_await context_.capture_position();
