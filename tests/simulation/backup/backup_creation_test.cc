@@ -31,6 +31,22 @@ class BackupCreationTest : public ClusterBackupTest {
     simulation_.run_for(10s);
   }
 
+  // Pauses `node` after it has saved some data of a segment, and before its index.
+  void pause_node_in_a_job(size_t node) {
+    while (!result_) {
+      cluster_.get_machine(node).pause_process();
+      const std::vector<fs::path> objects = list_objects(".data");
+      simulation_.run_for(1s);
+      const auto lacks_index = [](const fs::path& path) {
+        return !fs::exists(path.parent_path() / "index");
+      };
+      if (std::ranges::any_of(objects, lacks_index)) return;
+      cluster_.get_machine(node).resume_process();
+      simulation_.run_for(100ms);
+    }
+    FAIL() << "the backup has ended before the pause";
+  }
+
   void expect_backup_has_present_rows() {
     const std::vector<std::string> expected_rows = select_rows(kSelectAll);
     EXPECT_OK(run_command(0, "backup-verify", add_location()));
@@ -40,30 +56,31 @@ class BackupCreationTest : public ClusterBackupTest {
   }
 };
 
+// The latencies of the location order the commands differently in each round.
 TEST_F(BackupCreationTest, ConcurrentCommandsCompleteOneBackup) {
-  create_segmented_table();
-  std::vector<Result<Json>> results;
-  for (const size_t node : {0, 1, 2}) {
-    cluster_.get_client_machine().spawn_task([&, node]() -> Task<> {
-      Result<Json> result = co_await call_command(node, "backup-create", get_create_arguments());
-      results.push_back(std::move(result));
-    });
+  create_table(40, 1000);
+  for (int round = 0; round < 10; ++round) {
+    fs::remove_all(directory_ / "monday");
+    std::vector<Result<Json>> results;
+    for (const size_t node : {0, 1, 2}) {
+      cluster_.get_client_machine().spawn_task([&, node]() -> Task<> {
+        Result<Json> result = co_await call_command(node, "backup-create", get_create_arguments());
+        results.push_back(std::move(result));
+      });
+    }
+    ASSERT_TRUE(simulation_.run_until([&] { return results.size() == 3; }, 10min));
+    for (const Result<Json>& result : results) EXPECT_OK(result);
+    EXPECT_THAT(list_objects("/manifest"), SizeIs(1));
+    EXPECT_THAT(get_metadata().get_schema().backup_holds, IsEmpty());
+    expect_backup_has_present_rows();
   }
-  ASSERT_TRUE(simulation_.run_until([&] { return results.size() == 3; }, 10min));
-  for (const Result<Json>& result : results) EXPECT_OK(result);
-  EXPECT_THAT(list_objects("/manifest"), SizeIs(1));
-  EXPECT_THAT(get_metadata().get_schema().backup_holds, IsEmpty());
-  expect_backup_has_present_rows();
 }
 
 TEST_F(BackupCreationTest, AbandonedJobsDoNotDamageALaterBackupOfTheirName) {
   create_segmented_table();
   start_command(0, "backup-create", get_create_arguments());
-  wait_for_saved_segments(20);
-  // The transfer of a data object precedes that of the index.
-  const size_t object_count = list_objects(".data").size();
-  while (list_objects(".data").size() == object_count) simulation_.run_for(1ms);
-  cluster_.get_machine(2).pause_process();
+  wait_for_saved_segments(5);
+  pause_node_in_a_job(2);
   ASSERT_OK(wait_for_result());
   fs::remove_all(directory_ / "monday");
   ASSERT_OK(run_command(0, "backup-create", get_create_arguments()));

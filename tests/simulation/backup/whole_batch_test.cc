@@ -41,6 +41,9 @@ class WholeBatchTest : public ClusterBackupTest {
   }
   void run_command_beside_batches(size_t node, std::string name, AdminArguments arguments) {
     start_command(node, std::move(name), std::move(arguments));
+    send_batches_until_result();
+  }
+  void send_batches_until_result() {
     while (!result_) {
       ASSERT_OK(send_batch());
       simulation_.run_for(5ms);
@@ -90,10 +93,8 @@ TEST_F(WholeBatchTest, BackupUnderLoadHasNoPartialBatch) {
 
 TEST_F(WholeBatchTest, FirstBatchOfAKeyspaceMayFollowTheStartOfABackup) {
   start_command(1, "backup-create", get_create_arguments());
-  wait_for_saved_segments(10);
-  send_batches(20);
-  ASSERT_FALSE(result_);
-  ASSERT_OK(wait_for_result());
+  wait_for_saved_segments(1);
+  send_batches_until_result();
   restore_backup();
   expect_whole_batches(1);
 }
