@@ -39,3 +39,21 @@ nothing. No record was retained, and the tests under load showed 577 debits besi
 - The batch logs need a quorum in each datacenter, so both replicas of a datacenter that has two.
 - Each node's snapshot reads all retained records of the cluster.
 - During a restore, a saved mutation can appear before or after the rest of its partition.
+
+## Measurements
+
+Three nodes of one core, in the dev build, on a machine that others kept busy. The versions alternated, three runs each.
+A batch has two rows of 100 bytes. The CPU time is that of all nodes.
+
+| Work | Before | After |
+|---|---|---|
+| 20,000 batches without a hold, CPU seconds | 3.1, 3.0, 3.0 | 2.9, 2.6, 3.1 |
+| The same under a hold, CPU seconds | 3.4, 3.4, 3.1 | 5.5, 5.0, 6.5 |
+| The same under a hold, seconds | 3.1, 2.9, 3.7 | 5.1, 4.3, 6.2 |
+| A node's SSTables after those, MB | 100.5, 100.8, 100.5 | 109.3, 111.9, 110.9 |
+| Its snapshot of 80,000 rows with those batches, seconds | 0.21, 0.24, 0.26 | 0.39, 0.53, 0.69 |
+| The size of that snapshot, MB | 12.2 | 17.7 |
+| A backup of 77 MB to a directory, without a batch log, seconds | 0.99, 0.80, 0.99 | 0.78, 0.92, 0.92 |
+| The same with a batch log, seconds | 0.67, 0.53, 1.13 | 0.60, 0.68, 0.73 |
+
+So a hold adds about 70% to the CPU time of a small batch, and about 500 bytes to each replica's disk.

@@ -10,6 +10,6 @@
 
 **Rejected.** `x-amz-checksum-crc32c` is cheaper, but a server that does not know the header ignores it.
 
-**Cost.** MD5 of each object on the transfer thread.
+**Cost.** MD5 of each object on the transfer thread: 1.4 CPU seconds for each GB, by `openssl speed`.
 
 **Test.** `test_transient_errors_and_damaged_uploads_are_repeated`.
