@@ -1,6 +1,7 @@
 """Open bugs: a lack of disk space stops more than the writes of the full node."""
 
 import os
+import re
 import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -157,3 +158,19 @@ def test_full_node_lists_its_snapshots(stack: ExitStack, small_node: Node) -> No
     fill_disk(stack, small_node)
     result = run_widecore("admin", "--host", small_node.address, "list-snapshots", check=False)
     assert_promise(result.returncode == 0, result.stderr)
+
+
+@expect_failure("the space check omits the reserve below which a store refuses writes")
+def test_core_count_changes_with_the_space_that_the_node_asks_for(small_node: Node) -> None:
+    def try_start() -> str:
+        """Returns the error, or an empty string."""
+        arguments = ("--directory", small_node.directory.parent, "--node=1", "--cores-per-node=4")
+        return run_widecore("cluster", "start-node", *arguments, check=False).stderr
+
+    write_values(small_node, 100_000)
+    small_node.kill_process()
+    limit_free_space(small_node, 1 << 20)
+    [required_bytes] = re.findall(r"needs (\d+) free bytes", try_start())
+    limit_free_space(small_node, int(required_bytes) + (1 << 20))
+    error = try_start()
+    assert_promise(not error, error)

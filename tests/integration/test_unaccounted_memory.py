@@ -16,6 +16,7 @@ from harness.queries import (
     exchange_frames,
     execute_statements,
     try_statements,
+    wait_for_statement,
 )
 
 
@@ -73,10 +74,15 @@ def test_large_results_after_small_ones_stay_within_the_memory_limit(
     assert_memory_promise(node)
 
 
-@expect_failure("each deletion of a row starts new shards of the static counter")
-def test_static_counter_stays_small_while_its_rows_are_deleted(node: Node) -> None:
+@expect_failure("each deletion of a row starts new shards, and no fold runs")
+def test_static_counter_stays_small_beside_a_dead_replica(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    node, _, dead_node = start_cluster(ClusterOptions(3, 1, "128M", LONG_TIMEOUTS)).nodes
     columns = "k int, c int, total counter static, n counter"
-    create_tables(node, 1, f"t ({columns}, PRIMARY KEY (k, c)) WITH compression = {{}}")
+    create_tables(node, 3, f"t ({columns}, PRIMARY KEY (k, c)) WITH compression = {{}}")
+    dead_node.kill_process()
+    wait_for_statement(node, "DELETE FROM ks.t WHERE k = 0")
     row_count = 1500
     statements = (
         f"{operation} WHERE k = 1 AND c = {row}"
