@@ -16,6 +16,8 @@ namespace widecore::server {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+// Each attempt reads the whole row, which delays the other requests of its cores.
+constexpr Duration kLargeRowRetryDelay = 1min;
 constexpr Duration kRequestTimeout = 10s;
 // A view ends at the deadline of its first read, so this bounds the size of a partition.
 constexpr Duration kViewTimeout = 30min;
@@ -145,6 +147,8 @@ Task<> LegacyKeyMover::run_loop() {
         const Result<> status = co_await complete_stage(std::move(table));
         if (status) continue;
         cursor_.value().last_error = status.error().message;
+        if (status.error().code == ErrorCode::invalid_argument)
+          co_await sleep_for(kLargeRowRetryDelay);
       } else {
         cursor_.reset();
       }
