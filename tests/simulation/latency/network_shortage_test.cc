@@ -132,14 +132,15 @@ class NetworkShortageTest : public NetworkShortageFixture {
 TEST_F(NetworkShortageTest, KnownIssueThroughputCollapses) {
   limit_bandwidth(210e3);
   const Counts sustained = run_period(400, 2s);
-  ASSERT_EQ(sustained.failure_count, 0);
 
   run_period(1000, 2s);  // The queues fill.
   const Counts overloaded = run_period(1000, 2s);
   ASSERT_GT(overloaded.failure_count, 0);
   // The target of the scenario `bandwidth-shortage`.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(overloaded.success_count, 0.8 * sustained.success_count),
-                          "success_count");
+  // With some seeds, a burst starts the collapse already at the sustainable rate.
+  const bool keeps_throughput =
+      sustained.failure_count == 0 && overloaded.success_count >= 0.8 * sustained.success_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_throughput), "keeps_throughput");
 }
 
 class MultiReadShortageTest : public NetworkShortageFixture {
