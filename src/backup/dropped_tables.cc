@@ -157,11 +157,9 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
   if (intact_epoch != state_.placement_epoch) intact_epoch.reset();
   state_.placement_epoch = metadata.get_topology().placement_epoch;
   const std::vector<TableId> live_ids = list_table_ids(schema);
-  // A slow local clock must not shorten the retention.
+  // Slow clocks must not shorten the retention.
   const WallSeconds drop_time =
-      get_wall_seconds() +
-      std::max<int64_t>(
-          0, context_.get_services().cluster.get_clock_gate().get_clock_correction() / 1s);
+      std::max(get_wall_seconds(), context_.clock.get_retention_start_seconds());
   const auto needs_snapshot = [&](const TableSchema& table) {
     return table.table_id < schema.next_table_id &&
            !std::ranges::binary_search(live_ids, table.table_id) &&

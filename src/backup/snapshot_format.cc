@@ -85,7 +85,8 @@ Task<Result<std::vector<Snapshot>>> load_all_snapshots(std::string data_director
   if (!entries && entries.error().code == ErrorCode::not_found) co_return snapshots;
   CO_RETURN_IF_ERROR(entries);
   for (const DirectoryEntry& entry : *entries) {
-    Result<Snapshot> snapshot = co_await load_snapshot(data_directory, entry.name);
+    Result<Snapshot> snapshot = co_await load_snapshot_directory(
+        fmt::format("{}/{}", get_snapshots_directory(data_directory), entry.name));
     if (snapshot) snapshots.push_back(std::move(*snapshot));
   }
   co_return snapshots;

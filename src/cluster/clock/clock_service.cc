@@ -156,6 +156,12 @@ WallSeconds ClockService::get_median_seconds() const {
   return std::max<int64_t>(get_purge_seconds(), convert_to_time(offset) / 1s);
 }
 
+WallSeconds ClockService::get_retention_start_seconds() const {
+  Duration offset = get_min_purge_offset();
+  if (const auto& time = estimator_.get_purge_time()) offset = std::max(offset, time->offset);
+  return std::max<int64_t>(get_median_seconds(), convert_to_time(offset) / 1s);
+}
+
 std::optional<std::string> ClockService::find_write_problem() const {
   if (get_cluster().get_clock_gate().needs_peer_clock()) {
     return "coordinates no writes until it has compared its clock with a peer's that is verified, "

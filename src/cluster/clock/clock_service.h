@@ -48,6 +48,9 @@ class ClockService {
   // The median of the compared clocks, or get_purge_seconds() if that is later. It does not lag
   // after an outage of all nodes.
   WallSeconds get_median_seconds() const;
+  // The start of a period that ends by the purge time. While most clocks are slow, it is the purge
+  // time to which their correction returns.
+  WallSeconds get_retention_start_seconds() const;
   // Why the node coordinates no writes, and why it delays purging. Each text follows its name.
   std::optional<std::string> find_write_problem() const;
   std::optional<std::string> find_purge_problem() const;

@@ -562,7 +562,7 @@ Task<Result<std::optional<PurgeState>>> PurgeService::handle_request(PurgeStateR
                                     request.held_table_ids, addition);
     }
     for (const TableId id : request.held_table_ids)
-      addition.raise_hold_time(id, clock_.get_median_seconds());
+      addition.raise_hold_time(id, clock_.get_retention_start_seconds());
     CO_RETURN_IF_ERROR(co_await merge_state(std::move(addition)));
   }
   co_return std::optional(get_state());

@@ -1,4 +1,5 @@
 #include "convergence/recovery/recovery_service.h"
+#include "runtime/file.h"
 #include "simulation/backup/backup_fixture.h"
 
 namespace widecore::server {
@@ -112,6 +113,43 @@ TEST_F(SnapshotTest, LongestRetentionKeepsTheSnapshot) {
   execute_queries({"TRUNCATE ks.t"});
   simulation_.run_for(5s);
   EXPECT_OK(run_command(0, "restore", {{"name", kAutomaticName}}));
+}
+
+TEST_F(SnapshotTest, SlowClocksShortenNoRetention) {
+  const auto set_clock_errors = [&](Duration error) {
+    for (const size_t index : {0, 1, 2}) cluster_.get_machine(index).set_clock_skew(error);
+    simulation_.run_for(10s);
+  };
+  create_table(1);
+  ASSERT_OK(run_command(0, "repair"));
+  set_clock_errors(-48h);
+  execute_queries({"DROP TABLE ks.t"});
+  simulation_.run_for(5s);
+  set_clock_errors(0h);
+  simulation_.run_for(70s);
+  for (const size_t index : {0, 1, 2})
+    EXPECT_THAT(run_command(index, "list-snapshots").value(), SizeIs(1));
+  set_retention(0, 60s);
+  simulation_.run_for(70s);
+  EXPECT_THAT(list_snapshot_files(0), IsEmpty());
+}
+
+TEST_F(SnapshotTest, BaseAndDependentAreFoundUnderNamesWithDots) {
+  const auto rename_snapshot = [&](std::string old_name, std::string new_name) {
+    ASSERT_OK(simulation_.run_task(cluster_.get_machine(0), [&] {
+      return rename_file("/data/snapshots/" + old_name, "/data/snapshots/" + new_name);
+    }));
+  };
+  create_table(1);
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "monday"}}));
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "tuesday"}, {"base", "monday"}}));
+  execute_queries({"TRUNCATE ks.t"});
+  rename_snapshot("monday", "monday.1");
+  EXPECT_OK(run_command(0, "restore", {{"name", "tuesday"}}));
+  rename_snapshot("monday.1", "monday");
+  rename_snapshot("tuesday", "tuesday.1");
+  EXPECT_THAT(get_command_error(0, "delete-snapshot", {{"name", "monday"}}),
+              HasSubstr("tuesday.1"));
 }
 
 class UnreplicatedSnapshotTest : public BackupFixture {

@@ -45,6 +45,17 @@ TEST_F(RestoreHoldTest, FastClockOfOneReplicaDoesNotExtendAHold) {
   expect_hold_of_one_day();
 }
 
+TEST_F(RestoreHoldTest, SlowClocksDoNotShortenAHold) {
+  write_to_all("DELETE FROM t WHERE k = 'a'");
+  advance_horizon("b");
+  for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, -72h);
+  simulation.run_for(3s);
+  hold_table();
+  for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, 0h);
+  simulation.run_for(3s);
+  expect_hold_of_one_day();
+}
+
 // A known issue: only reset-purge-fence lowers a hold.
 TEST_F(RestoreHoldTest, KnownIssueFastClocksExtendAHold) {
   write_to_all("DELETE FROM t WHERE k = 'a'");
