@@ -260,7 +260,7 @@ Result<Configuration> load_configuration_file(const std::string& path) {
   }
   Configuration configuration;
   const std::string yaml = (std::ostringstream() << file.rdbuf()).str();
-  if (yaml.empty()) {
+  if (yaml.find_first_not_of(" \t\r\n") == std::string::npos) {
     return make_error(ErrorCode::invalid_configuration, "configuration file '{}' is empty", path);
   }
   if (const Result<> result = apply_yaml_settings(configuration, yaml); !result) {

@@ -53,6 +53,19 @@ def test_reloadable_settings_apply_and_the_others_are_named(
     wait_until(lambda: "node stopped" in node.read_log(), "the node has drained")
 
 
+def test_blank_file_changes_nothing(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    options = ClusterOptions(node_count=1, settings={"dropped_table_retention_s": 604800})
+    [node] = start_cluster(options).nodes
+    path = node.directory / "widecore.yaml"
+    original_text = path.read_text()
+    for text in ("", "\n"):
+        path.write_text(text)
+        assert "nothing changes" in reload_settings(node)
+    path.write_text(original_text)
+
+
 def test_password_file_is_read_again(
     start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
 ) -> None:
