@@ -5,6 +5,7 @@
 #include "cluster/schema/discard_history.h"
 #include "protocol/error.h"
 #include "protocol/handshake.h"
+#include "runtime/unix_time.h"
 #include "simulation/fixtures/cluster_fixture.h"
 #include "simulation/framework/direct_request.h"
 #include "support/coroutine_test.h"
@@ -19,10 +20,12 @@ constexpr std::string_view kCreateKeyspace =
     "CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}";
 constexpr std::string_view kCreateTable = "CREATE TABLE ks.t (id int PRIMARY KEY, a int, b int)";
 
-ByteBuffer make_query_frame(std::string_view text) {
+ByteBuffer make_query_frame(std::string_view text, std::optional<int64_t> timestamp = {}) {
   ByteBuffer frame;
   protocol::append_request_frame(
-      frame, 0, protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+      frame, 0,
+      protocol::QueryRequest{
+          text, {.consistency = ConsistencyLevel::quorum, .default_timestamp = timestamp}});
   return frame;
 }
 
@@ -68,8 +71,8 @@ class RepeatedStatementTest : public testing::Test, protected ClusterFixture {
       EXPECT_TRUE(co_await exchange_frame(*old_connection_, frame.view()));
     });
   }
-  bool try_old_connection(std::string_view text) {
-    const ByteBuffer frame = make_query_frame(text);
+  bool try_old_connection(std::string_view text, std::optional<int64_t> timestamp = {}) {
+    const ByteBuffer frame = make_query_frame(text, timestamp);
     return simulation.run_task(client,
                                [&] { return exchange_frame(*old_connection_, frame.view()); });
   }
@@ -82,6 +85,11 @@ class RepeatedStatementTest : public testing::Test, protected ClusterFixture {
     Result<ByteBuffer> rows = execute_query("SELECT id FROM ks.t WHERE a = 2 ALLOW FILTERING");
     ASSERT_OK(rows);
     EXPECT_EQ(client::ResultSet::decode(std::move(*rows))->get_row_count(), 1U) << text;
+  }
+
+  int64_t read_client_clock() {
+    return simulation.run_task(client,
+                               []() -> Task<int64_t> { co_return get_wall_microseconds(); });
   }
 
  private:
@@ -140,6 +148,38 @@ TEST(DiscardTimelineTest, StatementIsDelayedByAtMostAnHour) {
   timeline.record_epoch(MetadataEpoch(7), start_time + 10min);
   EXPECT_EQ(timeline.find_epoch_before_send(start_time + 69min, 69min), MetadataEpoch(3));
   EXPECT_EQ(timeline.find_epoch_before_send(start_time + 71min, 71min), MetadataEpoch(7));
+}
+
+TEST_F(RepeatedStatementTest, DelayedRoleStatementUndoesNoRevocation) {
+  execute_queries({"CREATE ROLE r"});
+  for (const auto& [text, revocation] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {"GRANT SELECT ON KEYSPACE ks TO r", "REVOKE ALL ON KEYSPACE ks FROM r"},
+           {"ALTER ROLE r WITH PASSWORD = 'old'", "ALTER ROLE r WITH PASSWORD = 'new'"},
+           {"ALTER ROLE r WITH SUPERUSER = true", "ALTER ROLE r WITH SUPERUSER = false"},
+           {"ALTER ROLE r WITH LOGIN = true", "ALTER ROLE r WITH LOGIN = false"},
+           {"CREATE ROLE r WITH LOGIN = true", "DROP ROLE r"}}) {
+    open_old_connection();
+    const int64_t send_time = read_client_clock();
+    simulation.run_for(1s);
+    execute_queries({revocation});
+    EXPECT_FALSE(try_old_connection(text)) << text;
+    EXPECT_FALSE(try_old_connection(text, send_time)) << text;
+    simulation.run_for(1s);
+    EXPECT_TRUE(try_old_connection(text, read_client_clock())) << text;
+  }
+}
+
+TEST_F(RepeatedStatementTest, RevocationRefusesOnlyWhatWouldUndoIt) {
+  execute_queries({"CREATE ROLE r", "CREATE ROLE s", "REVOKE SELECT ON ks.t FROM r"});
+  open_old_connection();
+  execute_queries({"REVOKE SELECT ON KEYSPACE ks FROM r", "ALTER ROLE r WITH LOGIN = false"});
+  for (const std::string_view text :
+       {"GRANT SELECT ON ks.t TO r", "GRANT SELECT ON KEYSPACE ks TO s",
+        "REVOKE SELECT ON KEYSPACE ks FROM r", "ALTER ROLE r WITH LOGIN = false",
+        "ALTER ROLE r WITH PASSWORD = 'p'", "DROP ROLE s", "CREATE ROLE s"}) {
+    EXPECT_TRUE(try_old_connection(text)) << text;
+  }
+  execute_queries({"GRANT SELECT ON KEYSPACE ks TO r"});
 }
 
 TEST_F(RepeatedStatementTest, RevocationSucceedsOnlyOnceEveryNodeHasIt) {

@@ -4,6 +4,7 @@
 #include "model/features.h"
 #include "model/quorum_rule.h"
 #include "model/schema_size.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cluster {
 namespace {
@@ -35,9 +36,28 @@ Result<> check_connection_order(const MetadataState& state, const DiscardTimelin
                     "was opened; enable the driver's client timestamps, or use a new connection");
 }
 
+Result<> check_role_order(const MetadataState& state, const DiscardTimeline& timeline,
+                          const RoleChange& change, StatementOrigin origin) {
+  const MetadataEpoch epoch =
+      timeline.find_epoch_before_send(origin.arrival_time, origin.max_delay);
+  if (origin.connection_id == 0 ||
+      !state.discards.has_later_revocation(change, origin.connection_id, epoch,
+                                           origin.client_timestamp) ||
+      !state.evaluate_change(SchemaChange(change), state.epoch + 1)) {
+    return {};
+  }
+  return make_error(ErrorCode::unavailable,
+                    "the statement was not applied, because it would undo a change of role {} by "
+                    "another connection, and has no later client timestamp, so the network may "
+                    "have delayed it; use a new connection",
+                    change.role);
+}
+
 // The client of a delayed DROP or TRUNCATE may have repeated it and written data.
 Result<> check_statement_order(const MetadataState& state, const DiscardTimeline& timeline,
                                const SchemaChange& change, StatementOrigin origin) {
+  if (const auto* role_change = std::get_if<RoleChange>(&change))
+    return check_role_order(state, timeline, *role_change, origin);
   if (!discards_data(change)) return {};
   if (!state.creations.has_ordering_timestamp(change, origin)) {
     return check_connection_order(state, timeline, change, origin);
@@ -60,13 +80,6 @@ Result<> check_statement_order(const MetadataState& state, const DiscardTimeline
                     "changed the same object, so this one was not applied; it was "
                     "delayed or repeated, or the clocks of the clients differ",
                     *origin.client_timestamp);
-}
-
-bool is_revocation(const RoleChange& change) {
-  using enum RoleChange::Kind;
-  return change.kind == drop || change.kind == revoke ||
-         (change.kind == alter &&
-          (change.password_hash || change.can_login == false || change.is_superuser == false));
 }
 
 struct PeerFetches {
@@ -482,6 +495,9 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
     // It may repeat a delayed DROP, which must then not discard what is created next.
     needs_entry |=
         !checked && checked.error().code == ErrorCode::not_found && discards_data(change);
+    // A delayed statement that has a timestamp must not undo a revocation that has none.
+    if (std::holds_alternative<RoleChange>(change) && !origin.client_timestamp)
+      origin.client_timestamp = get_wall_microseconds();
   }
   if (!needs_entry) {
     co_return ChangeOutcome{{}, state.epoch, checked.error().code, checked.error().message};

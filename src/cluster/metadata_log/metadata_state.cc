@@ -15,6 +15,18 @@ Result<MetadataVersion> evaluate_command(const MetadataState& state,
   return state.evaluate_change(command.change, state.epoch);
 }
 
+// From this feature level on, the outcome of a revocation names its role as a target without a
+// keyspace, and a command that the network has delayed past it is checked again.
+constexpr uint16_t kRoleTargetFeatureLevel = 6;
+
+bool has_concurrent_revocation(const MetadataState& state, const std::string& role,
+                               MetadataEpoch base_epoch) {
+  return std::ranges::any_of(state.outcomes, [&](const ChangeOutcome& other) {
+    return other.epoch > base_epoch && other.target && other.target->keyspace.empty() &&
+           other.target->name == role;
+  });
+}
+
 // The network may have delayed `command` until its client repeated the statement and wrote data. A
 // proposer that is still waiting checks the statement again.
 Result<MetadataVersion> evaluate_command(const MetadataState& state, const SchemaCommand& command,
@@ -29,6 +41,16 @@ Result<MetadataVersion> evaluate_command(const MetadataState& state, const Schem
     }
   }
   outcome.target = find_change_target(command.change);
+  if (const auto* change = std::get_if<RoleChange>(&command.change);
+      change != nullptr && state.schema->feature_level >= kRoleTargetFeatureLevel) {
+    if (change->kind != RoleChange::Kind::revoke &&
+        has_concurrent_revocation(state, change->role, command.base_epoch)) {
+      return make_error(ErrorCode::not_ready,
+                        "the statement was not applied, because of concurrent changes of role {}",
+                        change->role);
+    }
+    if (is_revocation(*change)) outcome.target = QualifiedName{"", change->role};
+  }
   outcome.client_timestamp = command.client_timestamp;
   return version;
 }
@@ -57,6 +79,11 @@ void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
     if (discards_data(command.change) &&
         (!outcome.error_code || outcome.error_code == ErrorCode::not_found)) {
       state.discards.record_statement(command.change, command.connection_id, state.epoch);
+    }
+    if (const auto* change = std::get_if<RoleChange>(&command.change);
+        change != nullptr && !outcome.error_code) {
+      state.discards.record_revocation(*change, command.connection_id, state.epoch,
+                                       command.client_timestamp);
     }
   }
   state.outcomes.push_back(std::move(outcome));

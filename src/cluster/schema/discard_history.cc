@@ -32,19 +32,73 @@ std::vector<uint64_t> list_target_hashes(const SchemaChange& change) {
   return hashes;
 }
 
+// Returns a hash of each attribute that `change` sets to `value`. A password counts for both
+// values.
+std::vector<uint64_t> list_attribute_hashes(const RoleChange& change, bool value) {
+  using enum RoleChange::Kind;
+  std::vector<uint64_t> hashes;
+  const auto add_hash = [&](const std::string& attribute) {
+    hashes.push_back(
+        hash_values(attribute, change.role, change.grant.keyspace, change.grant.table));
+  };
+  if (change.kind == (value ? grant : revoke)) add_hash("role permissions");
+  if (change.kind != alter) return hashes;
+  if (change.password_hash) add_hash("role password");
+  if (change.can_login == value) add_hash("role login");
+  if (change.is_superuser == value) add_hash("role superuser");
+  return hashes;
+}
+
+uint64_t hash_role(const RoleChange& change) {
+  return hash_values(std::string("whole role"), change.role);
+}
+
 }  // namespace
+
+bool is_revocation(const RoleChange& change) {
+  return change.kind == RoleChange::Kind::drop || !list_attribute_hashes(change, false).empty();
+}
+
+void DiscardHistory::add_entry(const Entry& added) {
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.target_hash == added.target_hash && entry.connection_id == added.connection_id;
+  });
+  entries_.push_back(added);
+  if (entries_.size() <= kMaxEntryCount) return;
+  evicted_epoch_ = entries_.front().epoch;
+  evicted_timestamp_ = std::max(evicted_timestamp_, entries_.front().client_timestamp);
+  entries_.pop_front();
+}
 
 void DiscardHistory::record_statement(const SchemaChange& change, uint64_t connection_id,
                                       MetadataEpoch epoch) {
-  for (const uint64_t hash : list_target_hashes(change)) {
-    std::erase_if(entries_, [&](const Entry& entry) {
-      return entry.target_hash == hash && entry.connection_id == connection_id;
-    });
-    entries_.push_back({hash, connection_id, epoch});
-    if (entries_.size() <= kMaxEntryCount) continue;
-    evicted_epoch_ = entries_.front().epoch;
-    entries_.pop_front();
-  }
+  for (const uint64_t hash : list_target_hashes(change)) add_entry({hash, connection_id, epoch});
+}
+
+void DiscardHistory::record_revocation(const RoleChange& change, uint64_t connection_id,
+                                       MetadataEpoch epoch,
+                                       std::optional<int64_t> client_timestamp) {
+  std::vector<uint64_t> hashes = list_attribute_hashes(change, false);
+  if (change.kind == RoleChange::Kind::drop) hashes.push_back(hash_role(change));
+  for (const uint64_t hash : hashes) add_entry({hash, connection_id, epoch, client_timestamp});
+}
+
+bool DiscardHistory::has_later_revocation(const RoleChange& change, uint64_t connection_id,
+                                          MetadataEpoch epoch,
+                                          std::optional<int64_t> client_timestamp) const {
+  std::vector<uint64_t> hashes = list_attribute_hashes(change, true);
+  // A statement that only takes rights away is never refused.
+  if (hashes.empty() && change.kind != RoleChange::Kind::create) return false;
+  hashes.push_back(hash_role(change));
+  const auto is_later = [&](MetadataEpoch other_epoch, std::optional<int64_t> other_timestamp) {
+    return other_epoch > epoch && (!client_timestamp || other_timestamp > client_timestamp);
+  };
+  return is_later(evicted_epoch_, evicted_timestamp_) ||
+         std::ranges::any_of(entries_, [&](const Entry& entry) {
+           return is_later(entry.epoch, entry.client_timestamp) &&
+                  entry.connection_id != connection_id &&
+                  std::ranges::count(hashes, entry.target_hash) != 0;
+         });
 }
 
 bool DiscardHistory::has_repetition(const SchemaChange& change, uint64_t connection_id,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "model/schema_change.h"
 #include "runtime/clock.h"
@@ -10,8 +11,11 @@
 // connection was opened, so a repetition is a later log entry of another connection.
 namespace widecore::cluster {
 
-// The latest logged statements that discard data, including those whose target did not exist. Only
-// proposers read it, so it may differ between nodes.
+// Whether `change` takes a right or a password away.
+bool is_revocation(const RoleChange& change);
+
+// The latest logged statements that discard data, including those whose target did not exist, and
+// the latest revocations. Only proposers read it, so it may differ between nodes.
 class DiscardHistory {
  public:
   static constexpr size_t kMaxEntryCount = 1024;
@@ -22,22 +26,33 @@ class DiscardHistory {
   // target, in an entry after `epoch`.
   bool has_repetition(const SchemaChange& change, uint64_t connection_id,
                       MetadataEpoch epoch) const;
+  // Records nothing unless is_revocation(change).
+  void record_revocation(const RoleChange& change, uint64_t connection_id, MetadataEpoch epoch,
+                         std::optional<int64_t> client_timestamp);
+  // Whether `change` would undo a revocation that another connection may have sent later: one in an
+  // entry after `epoch`, with a greater timestamp if `change` has one.
+  bool has_later_revocation(const RoleChange& change, uint64_t connection_id, MetadataEpoch epoch,
+                            std::optional<int64_t> client_timestamp) const;
   MetadataEpoch get_last_epoch() const {
     return entries_.empty() ? MetadataEpoch() : entries_.back().epoch;
   }
 
-  WIDECORE_FIELDS(entries_, evicted_epoch_)
+  WIDECORE_FIELDS(entries_, evicted_epoch_, evicted_timestamp_)
 
  private:
   struct Entry {
     uint64_t target_hash = 0;
     uint64_t connection_id = 0;
     MetadataEpoch epoch;
-    WIDECORE_FIELDS(target_hash, connection_id, epoch)
+    std::optional<int64_t> client_timestamp{};  // Of a revocation.
+    WIDECORE_FIELDS(target_hash, connection_id, epoch, client_timestamp)
   };
 
-  std::deque<Entry> entries_;    // The latest is last.
-  MetadataEpoch evicted_epoch_;  // It counts for every target.
+  void add_entry(const Entry& added);
+
+  std::deque<Entry> entries_;                 // The latest is last.
+  MetadataEpoch evicted_epoch_;               // It counts for every target.
+  std::optional<int64_t> evicted_timestamp_;  // The greatest one.
 };
 
 // When this node learned the entries of its DiscardHistory.

@@ -106,7 +106,7 @@ void list_effective_options(const Schema& schema, const std::string& name, Respo
 Task<Result<>> execute_role_statement(ExecutionServices& services, const RoleStatement& statement,
                                       const std::string& keyspace,
                                       cluster::SchemaPrecondition precondition,
-                                      Response& response) {
+                                      cluster::StatementOrigin origin, Response& response) {
   RoleChange change = statement.change;
   if (!change.grant.table.empty() && change.grant.keyspace.empty()) {
     if (keyspace.empty()) {
@@ -135,7 +135,7 @@ Task<Result<>> execute_role_statement(ExecutionServices& services, const RoleSta
     }
   }
   co_return complete_change(
-      co_await services.cluster.change_schema(std::move(change), precondition),
+      co_await services.cluster.change_schema(std::move(change), precondition, origin),
       statement.is_conditional, response);
 }
 

@@ -133,24 +133,27 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
   if (is_destructive && session.poll_end_of_input && session.poll_end_of_input()) {
     std::atomic_ref(session.has_input_ended).store(true);
   }
-  if (is_destructive && session.connection_id == 0) session.connection_id = get_random()() | 1;
-  const Duration connection_age = get_monotonic_time() - session.connect_time;
+  const auto* role = std::get_if<RoleStatement>(&plan.statement);
+  if ((is_destructive || role != nullptr) && session.connection_id == 0)
+    session.connection_id = get_random()() | 1;
+  const cluster::StatementOrigin origin{client_timestamp, arrival.latest,
+                                        get_monotonic_time() - session.connect_time,
+                                        session.connection_id};
   const auto precondition = [&, login = session.login](const Schema& schema) -> Result<> {
     RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtProposal));
     if (is_destructive) RETURN_IF_ERROR(check_client_is_waiting(session));
     // The statement was authorized with this node's schema, which may lack a revocation.
     return login ? authorize_statement(schema, *login, *statement->plan) : Result<>();
   };
-  if (const auto* role = std::get_if<RoleStatement>(&plan.statement)) {
-    co_return co_await execute_role_statement(services, *role, plan.keyspace, precondition,
+  if (role != nullptr) {
+    co_return co_await execute_role_statement(services, *role, plan.keyspace, precondition, origin,
                                               response);
   }
   if (const auto* level = std::get_if<ServiceLevelStatement>(&plan.statement)) {
     co_return co_await execute_service_level_statement(services, *level, precondition, response);
   }
-  co_return co_await change_schema(
-      services, *schema_statement, plan.keyspace, precondition,
-      {client_timestamp, arrival.latest, connection_age, session.connection_id}, response);
+  co_return co_await change_schema(services, *schema_statement, plan.keyspace, precondition, origin,
+                                   response);
 }
 
 }  // namespace widecore::cql

@@ -560,6 +560,35 @@ TEST(SchemaCommandTest, DelayedProposalDiscardsNoDataOfALaterChange) {
   EXPECT_EQ(apply_change(DropKeyspace{"test"}, state.epoch), std::nullopt);
 }
 
+TEST(SchemaCommandTest, DelayedProposalUndoesNoRevocation) {
+  using enum RoleChange::Kind;
+  for (const uint16_t level : {5, 6}) {
+    cluster::MetadataState state{
+        .topology =
+            std::make_shared<cluster::Topology>(cluster::Topology{.epoch = MetadataEpoch(1)}),
+        .schema = std::make_shared<Schema>(Schema{.feature_level = level})};
+    const auto apply_change = [&](RoleChange::Kind kind, std::string role,
+                                  MetadataEpoch base_epoch) {
+      Random random(state.epoch.get_value());
+      const cluster::SchemaCommand command{
+          generate_uuid(random), base_epoch,
+          RoleChange{
+              .kind = kind, .role = std::move(role), .grant = {.permissions = kAllPermissions}}};
+      EXPECT_OK(state.apply_entry(
+          {.index = state.get_next_index(), .command = cluster::encode_command(command)}));
+      return state.outcomes.back().error_code;
+    };
+    for (const std::string role : {"r", "s"}) apply_change(create, role, state.epoch);
+    const MetadataEpoch base_epoch = state.epoch;
+    EXPECT_EQ(apply_change(revoke, "r", state.epoch), std::nullopt);
+    // At level 5, an entry must have the effect that it has in release 0.4.0.
+    EXPECT_EQ(apply_change(grant, "r", base_epoch) == ErrorCode::not_ready, level == 6);
+    EXPECT_EQ(apply_change(grant, "s", base_epoch), std::nullopt);
+    EXPECT_EQ(apply_change(revoke, "r", base_epoch), std::nullopt);
+    EXPECT_EQ(apply_change(grant, "r", state.epoch), std::nullopt);
+  }
+}
+
 TEST(TypeHistoryTest, DelayedStartCommandErasesNoHistory) {
   cluster::MetadataState state{
       .topology = std::make_shared<cluster::Topology>(cluster::Topology{.epoch = MetadataEpoch(1)}),
