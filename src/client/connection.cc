@@ -1,5 +1,7 @@
 #include "client/connection.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "protocol/error.h"
 
 namespace widecore::client {
@@ -11,6 +13,7 @@ constexpr size_t kMaxRequestCount = 32767;
 constexpr Duration kMaxSilenceForDatagrams = 100ms;
 constexpr Duration kSendInterval = 300us;
 constexpr size_t kMaxResponseSize = 256_MiB;
+constexpr size_t kMaxPayloadSize = 80;
 constexpr Duration kClockRefreshInterval = 5min;
 
 // `body` has passed split_frame_body().
@@ -86,6 +89,10 @@ Task<Result<protocol::SupportedOptions>> Connection::fetch_options(MonotonicTime
   ServerClock clock;
   CO_ASSIGN_OR_RETURN(const Response response, co_await call(frame, deadline));
   CO_ASSIGN_OR_RETURN(const auto supported, protocol::decode_supported(response.message));
+  if (supported.schema_change_count) {
+    if (schema_change_count_ == nullptr) schema_change_count_ = std::make_shared<uint64_t>();
+    *schema_change_count_ = *supported.schema_change_count;
+  }
   if (supported.clock_microseconds) {
     clock.set_reading(*supported.clock_microseconds);
     server_clock_ = clock;
@@ -100,6 +107,12 @@ void Connection::refresh_server_clock(const std::shared_ptr<Connection>& connect
   spawn([](std::shared_ptr<Connection> owner) -> Task<> {
     std::ignore = co_await owner->fetch_options(owner->next_clock_refresh_time_);
   }(connection));
+}
+
+void Connection::refresh_schema_change_count(const std::shared_ptr<Connection>& connection) {
+  if (connection->schema_change_count_ == nullptr) return;
+  connection->next_clock_refresh_time_ = {};
+  refresh_server_clock(connection);
 }
 
 void Connection::start_draining() {
@@ -168,20 +181,31 @@ void Connection::handle_datagram_response(const protocol::FrameHeader& header, B
   close_if_drained();
 }
 
-void Connection::send_repetition(Bytes frame, MonotonicTime first_attempt_time,
-                                 PendingRequest& request) {
-  if (!server_clock_) return send_request(frame, request, RequestClass::other);
+void Connection::send_write(Bytes frame, bool is_idempotent,
+                            std::optional<MonotonicTime> first_attempt_time,
+                            PendingRequest& request) {
+  absl::InlinedVector<std::pair<std::string_view, int64_t>, 2> payload;
+  if (is_idempotent && schema_change_count_)
+    payload.emplace_back(protocol::kSchemaPayloadKey, *schema_change_count_);
+  if (first_attempt_time && server_clock_) {
+    payload.emplace_back(protocol::kFirstAttemptPayloadKey,
+                         server_clock_->convert_time(*first_attempt_time));
+  }
+  if (payload.empty()) return send_request(frame, request, RequestClass::other);
   protocol::FrameHeader header = protocol::decode_frame_header(frame);
   header.flags |= protocol::kCustomPayloadFlag;
-  char time[sizeof(int64_t)];
-  store_big_endian(time, server_clock_->convert_time(first_attempt_time));
-  ByteBuffer repetition;
-  protocol::append_frame_header(repetition, header);
-  protocol::append_custom_payload(repetition, protocol::kFirstAttemptPayloadKey,
-                                  {time, sizeof(time)});
-  repetition.append(frame.substr(protocol::kFrameHeaderSize));
-  protocol::finish_frame(repetition, 0);
-  send_request(repetition, request, RequestClass::other);
+  ByteBuffer extended_frame;
+  extended_frame.reserve(frame.size() + kMaxPayloadSize);
+  protocol::append_frame_header(extended_frame, header);
+  protocol::append_short(extended_frame, payload.size());
+  for (const auto& [key, value] : payload) {
+    protocol::append_string(extended_frame, key);
+    protocol::append_int(extended_frame, sizeof(value));
+    append_big_endian(extended_frame, value);
+  }
+  extended_frame.append(frame.substr(protocol::kFrameHeaderSize));
+  protocol::finish_frame(extended_frame, 0);
+  send_request(extended_frame, request, RequestClass::other);
 }
 
 Task<Result<Response>> Connection::call(Bytes frame, MonotonicTime deadline) {
@@ -223,6 +247,10 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
     grant_stream_.reset();
     if (header.opcode == protocol::kOpenChannelOpcode) return channel_->handle_grant(parts.message);
     return std::unexpected(protocol::decode_error(parts.message));
+  }
+  if (header.opcode == protocol::Opcode::error && schema_change_count_ != nullptr) {
+    if (const auto count = protocol::find_schema_change_count(parts.message))
+      *schema_change_count_ = *count;
   }
   if (request == nullptr) return {};
   --awaited_count_;

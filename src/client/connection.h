@@ -72,6 +72,12 @@ class Connection final : private DatagramChannel::Owner {
     score_ = std::move(score);
     score_->record_connection(get_cached_time());
   }
+  // Call at most once. All connections of a session share `count`, so a change costs one refusal.
+  void share_schema_change_count(std::shared_ptr<uint64_t> count) {
+    if (schema_change_count_ == nullptr) return;
+    *count = *schema_change_count_;
+    schema_change_count_ = std::move(count);
+  }
   // How long requests have been outstanding without any response arriving.
   Duration get_silence_duration(MonotonicTime now) const {
     return in_flight_count_ == 0 ? Duration() : now - last_progress_time_;
@@ -83,10 +89,15 @@ class Connection final : private DatagramChannel::Owner {
   // The score includes the request's latency if it has a class, also if it is abandoned.
   void send_request(Bytes frame, PendingRequest& request,
                     std::optional<RequestClass> request_class = std::nullopt);
-  // The same for a retry or hedge of a write, whose TTL then counts from `first_attempt_time`.
-  void send_repetition(Bytes frame, MonotonicTime first_attempt_time, PendingRequest& request);
+  // The same for a write. The TTL of a retry or hedge counts from `first_attempt_time`.
+  // Errors also include stale_metadata, if `is_idempotent`: a table has changed that this
+  // connection did not know of. It does now, so send the write again if it is still awaited.
+  void send_write(Bytes frame, bool is_idempotent, std::optional<MonotonicTime> first_attempt_time,
+                  PendingRequest& request);
   // Reads the server's clock again in the background, if the last reading is old.
   static void refresh_server_clock(const std::shared_ptr<Connection>& connection);
+  // Reads the server's schema change count again in the background.
+  static void refresh_schema_change_count(const std::shared_ptr<Connection>& connection);
   // Like send_request(), awaiting the outcome. Errors also include timeout.
   Task<Result<Response>> call(Bytes frame, MonotonicTime deadline);
   void set_event_handler(EventHandler handler) { event_handler_ = std::move(handler); }
@@ -122,6 +133,8 @@ class Connection final : private DatagramChannel::Owner {
   protocol::ShardingInfo sharding_;
   std::optional<uint64_t> cluster_id_;
   std::optional<ServerClock> server_clock_;
+  // The last one that a server has reported. Null if this connection's server reports none.
+  std::shared_ptr<uint64_t> schema_change_count_;
   MonotonicTime next_clock_refresh_time_ = kNoDeadline;
   std::vector<Stream> streams_;
   std::vector<int16_t> free_streams_;

@@ -31,6 +31,7 @@ Task<Result<std::shared_ptr<Connection>>> Connector::open_connection(
     connection->close();
     co_return std::unexpected(std::move(result.error()));
   }
+  connection->share_schema_change_count(schema_change_count_);
   if (datagram_sockets_) connection->enable_datagrams(datagram_sockets_, tls_.has_value());
   co_return connection;
 }

@@ -32,6 +32,7 @@ class Connector {
   std::shared_ptr<DatagramSocketPool> datagram_sockets_;  // Null if datagrams are disabled.
   std::optional<std::string> cluster_name_;
   std::optional<uint64_t> cluster_id_;
+  std::shared_ptr<uint64_t> schema_change_count_ = std::make_shared<uint64_t>();
 };
 
 }  // namespace widecore::client

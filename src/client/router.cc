@@ -107,6 +107,7 @@ Task<Result<Topology>> Router::fetch_topology_from_any_node() {
 }
 
 Task<Result<Topology>> Router::query_control_connection() {
+  Connection::refresh_schema_change_count(control_connection_);
   Result<Topology> topology =
       co_await fetch_topology(control_connection_, control_connection_->get_address().port,
                               get_monotonic_time() + options_.connect_timeout);

@@ -131,12 +131,11 @@ Task<Result<Response>> Session::send_request(Request& request) {
   Connection* connections[2] = {};
   size_t next_route_index = 0;
   const auto send_frame = [&](size_t index) {
-    if (request.first_attempt_time && request.may_write) {
-      return connections[index]->send_repetition(request.frame, *request.first_attempt_time,
-                                                 attempts[index]);
-    }
-    request.first_attempt_time = start_time;
-    connections[index]->send_request(request.frame, attempts[index], request.get_class());
+    if (!request.may_write)
+      return connections[index]->send_request(request.frame, attempts[index], request.get_class());
+    connections[index]->send_write(request.frame, request.is_idempotent, request.first_attempt_time,
+                                   attempts[index]);
+    if (!request.first_attempt_time) request.first_attempt_time = start_time;
   };
   const auto start_attempt = [&](size_t index) {
     // A connection may have closed since the route was selected.
@@ -177,6 +176,11 @@ Task<Result<Response>> Session::send_request(Request& request) {
         co_return std::move(*outcome);
       }
       const ErrorCode code = outcome->error().code;
+      if (code == ErrorCode::stale_metadata) {
+        may_be_applied |= outcome->error().may_be_applied();
+        send_frame(index);
+        continue;
+      }
       if (is_refusal(code)) connections[index]->get_score().record_refusal(get_cached_time());
       const bool is_applied_nowhere = is_refusal(code) || is_rejection(code);
       may_be_applied |= !is_applied_nowhere && !request.read_token;

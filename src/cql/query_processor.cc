@@ -30,6 +30,7 @@ void begin_response(Response& response, ConsistencyLevel consistency, Bytes stat
   response.batch_statements.clear();
   response.error_context.operation = OperationKind::other;
   response.error_context.consistency = consistency;
+  response.error_context.schema_change_count.reset();
 }
 
 std::unexpected<Error> make_unprepared_error(Session& session, Bytes id, Response& response) {

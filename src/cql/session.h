@@ -55,6 +55,9 @@ struct ArrivalInterval {
   int64_t assigned_timestamp = 0;
   // Of a retry or hedge that states it: when the client first sent the request.
   MonotonicTime first_attempt_time = kNoDeadline;
+  // Of a write that states it: a Schema::change_count that preceded its sending. It is refused for
+  // a table that has changed since.
+  uint64_t schema_change_count = UINT64_MAX;
 };
 
 // What one execution of a request needs besides its message and its session.
@@ -88,7 +91,7 @@ struct Session {
   MarkerRefresh marker_refresh{};
   ClientClock client_clock;
   MonotonicTime connect_time{};
-  uint64_t connection_id = 0;  // See cluster::StatementOrigin. The first DROP or TRUNCATE sets it.
+  uint64_t connection_id = 0;  // See cluster::StatementOrigin. It is set when first needed.
   // Core 0 reads it before it proposes a schema change, so access it through std::atomic_ref.
   bool has_input_ended = false;
   // If set, returns whether the end of the input has reached this host, even if it is unread.

@@ -30,6 +30,8 @@ enum class WireCode : int32_t {
   already_exists = 0x2400,
   unprepared = 0x2500,
   rate_limit = kRateLimitErrorCode,
+  // With a [byte] that tells whether the write may have been applied, and a [long] change count.
+  schema_changed = 0xF001,
 };
 
 constexpr size_t kMaxMessageSize = 4_KiB;
@@ -89,8 +91,11 @@ WireCode convert_error_code(ErrorCode code, const ErrorContext& context) {
   }
 }
 
-// Every code except write_timeout and write_failure tells a client that its write was not applied.
+// Every standard code except write_timeout and write_failure tells a client that its write was not
+// applied.
 WireCode get_wire_code(const Error& error, const ErrorContext& context) {
+  if (error.code == ErrorCode::unprepared && context.schema_change_count)
+    return WireCode::schema_changed;
   const WireCode code = convert_error_code(error.code, context);
   if (!error.may_be_applied() || !is_write(context.operation)) return code;
   // Only a timeout of type BATCH tells a client that the batch will be completed.
@@ -142,6 +147,8 @@ ErrorCode get_error_code(WireCode code) {
       return ErrorCode::unprepared;
     case WireCode::rate_limit:
       return ErrorCode::rate_limited;
+    case WireCode::schema_changed:
+      return ErrorCode::stale_metadata;
     default:
       return ErrorCode::internal;
   }
@@ -251,6 +258,10 @@ void append_error_frame(ByteBuffer& output, int16_t stream, const Error& error,
       output.push_back(context.operation == OperationKind::read ? 0 : 1);
       output.push_back(1);  // Rejected by the coordinator.
       break;
+    case WireCode::schema_changed:
+      output.push_back(error.may_be_applied() ? 1 : 0);
+      append_big_endian(output, *context.schema_change_count);
+      break;
     default:
       break;
   }
@@ -270,8 +281,21 @@ Error decode_error(Bytes body) {
     error.replicas.received = read_int(reader);
     error.replicas.required = read_int(reader);
     if (error.code == ErrorCode::replica_failure) error.replicas.failed = read_int(reader);
+  } else if (error.code == ErrorCode::stale_metadata) {
+    const bool may_be_applied = reader.read_big_endian<uint8_t>() != 0;
+    error.outcome = may_be_applied ? WriteOutcome::unknown : WriteOutcome::not_applied;
+    reader.read_big_endian<uint64_t>();
   }
   return reader.has_failed() ? make_malformed_message_error("ERROR").error() : error;
+}
+
+std::optional<uint64_t> find_schema_change_count(Bytes body) {
+  ByteReader reader(body);
+  if (static_cast<WireCode>(read_int(reader)) != WireCode::schema_changed) return std::nullopt;
+  read_string(reader);
+  reader.read_big_endian<uint8_t>();
+  const auto change_count = reader.read_big_endian<uint64_t>();
+  return reader.has_failed() ? std::nullopt : std::optional(change_count);
 }
 
 }  // namespace widecore::protocol

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 
@@ -34,6 +35,9 @@ struct ErrorContext {
   std::string keyspace;                   // For already_exists.
   std::string table;                      // For already_exists; empty for a keyspace.
   Bytes statement_id;                     // For unprepared.
+  // For unprepared, if a table is newer than the request's kSchemaPayloadKey: the count with which
+  // to repeat the request. The client then gets stale_metadata.
+  std::optional<uint64_t> schema_change_count{};
 };
 
 // Returns a function_failure, whose message begins with the signature that the ERROR message
@@ -48,5 +52,7 @@ void append_error_frame(ByteBuffer& output, int16_t stream, const Error& error,
 
 // Converts the body of an ERROR message. A malformed body gives protocol_error.
 Error decode_error(Bytes body);
+// Returns the ErrorContext::schema_change_count of the body of an ERROR message.
+std::optional<uint64_t> find_schema_change_count(Bytes body);
 
 }  // namespace widecore::protocol

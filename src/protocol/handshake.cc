@@ -19,6 +19,7 @@ constexpr const char* kRateLimitErrorKey = "SCYLLA_RATE_LIMIT_ERROR";
 constexpr const char* kHotKeyHintKey = "WIDECORE_HOT_KEY_HINT";
 constexpr const char* kClusterIdKey = "WIDECORE_CLUSTER_ID";
 constexpr const char* kClockKey = "WIDECORE_CLOCK_US";
+constexpr const char* kSchemaChangeCountKey = "WIDECORE_SCHEMA_CHANGE_COUNT";
 constexpr const char* kDatagramsKey = "WIDECORE_DATAGRAMS_V1";
 // Both the STARTUP option and the event type.
 constexpr const char* kDrainNoticeKey = "WIDECORE_DRAIN_NOTICE";
@@ -67,6 +68,9 @@ void append_supported_frame(ByteBuffer& output, int16_t stream, const SupportedO
   }
   if (options.cluster_id) map[kClusterIdKey] = {std::to_string(*options.cluster_id)};
   if (options.clock_microseconds) map[kClockKey] = {std::to_string(*options.clock_microseconds)};
+  if (options.schema_change_count) {
+    map[kSchemaChangeCountKey] = {std::to_string(*options.schema_change_count)};
+  }
   if (options.has_datagram_channels) map[kDatagramsKey] = {""};
   const size_t offset = begin_response_frame(output, stream, Opcode::supported);
   append_string_multimap(output, map);
@@ -81,6 +85,7 @@ Result<SupportedOptions> decode_supported(Bytes body) {
   options.rate_limit_error_code = find_number<int32_t>(map, kRateLimitErrorKey, kErrorCodePrefix);
   options.cluster_id = find_number<uint64_t>(map, kClusterIdKey);
   options.clock_microseconds = find_number<int64_t>(map, kClockKey);
+  options.schema_change_count = find_number<uint64_t>(map, kSchemaChangeCountKey);
   options.has_datagram_channels = map.contains(kDatagramsKey);
   const auto shard = find_number<uint32_t>(map, kShardKey);
   const auto shard_count = find_number<uint32_t>(map, kShardCountKey);

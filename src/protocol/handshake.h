@@ -20,6 +20,10 @@ constexpr std::string_view kBehindPayloadKey = "widecore.behind";
 // The custom payload key of a retry or hedge. Its value is a [long]: the time of the request's
 // first attempt, by the clock of SupportedOptions::clock_microseconds. A TTL counts from that time.
 constexpr std::string_view kFirstAttemptPayloadKey = "widecore.first_attempt";
+// The custom payload key of each attempt of a write that may be repeated. Its value is a [long]:
+// a schema change count that a server has reported. If a table of the write has changed since, the
+// attempt is refused, because its client may have completed the write before that change.
+constexpr std::string_view kSchemaPayloadKey = "widecore.schema";
 
 struct ShardingInfo {
   uint32_t shard = 0;  // The core that serves this connection.
@@ -36,7 +40,8 @@ struct SupportedOptions {
   std::optional<uint64_t> cluster_id{};
   // The server's monotonic clock, which is valid for this connection only.
   std::optional<int64_t> clock_microseconds{};
-  bool has_datagram_channels = false;  // See protocol/datagram.h.
+  bool has_datagram_channels = false;             // See protocol/datagram.h.
+  std::optional<uint64_t> schema_change_count{};  // See kSchemaPayloadKey.
 };
 
 struct StartupOptions {

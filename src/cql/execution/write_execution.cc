@@ -46,6 +46,22 @@ TtlOrigin find_ttl_origin(const WriteTime& time, ArrivalInterval arrival, Durati
           convert_time(time.earliest - to_microseconds(purge_margin / 2))};
 }
 
+// The client may have abandoned this copy of a write, and completed another one before a change of
+// a table. Only a client that still waits sends the write again.
+Result<> check_tables_are_known(const ExecutionServices& services, const StatementPlan& plan,
+                                const ArrivalInterval& arrival, Response& response) {
+  for (const std::shared_ptr<const TableSchema>& table : plan.tables) {
+    if (table->version <= arrival.schema_change_count) [[likely]]
+      continue;
+    response.error_context.schema_change_count =
+        services.cluster.get_metadata()->get_schema().change_count;
+    return make_error(ErrorCode::unprepared,
+                      "table {}.{} has version {}, but the write was sent with schema change {}",
+                      table->keyspace, table->name, table->version, arrival.schema_change_count);
+  }
+  return {};
+}
+
 // Evaluates the statements of one request into mutations, and then applies them.
 class WriteSet {
  public:
@@ -406,6 +422,7 @@ Task<Result<>> execute_modification(ExecutionServices& services, Session& sessio
                                     const protocol::QueryParameters& parameters,
                                     Response& response) {
   co_await services.write_batcher.wait_for_batch();
+  CO_RETURN_IF_ERROR(check_tables_are_known(services, *statement->plan, arrival, response));
   const auto& plan = std::get<ModificationPlan>(statement->plan->body);
   const ReplicaMap& replica_map = *statement->replica_maps[0];
   WriteSet writes(services, session, arrival, parameters.consistency, parameters.default_timestamp,
@@ -426,6 +443,7 @@ Task<Result<>> execute_batch_statement(ExecutionServices& services, Session& ses
                                        RequestContext context, StatementPointer statement,
                                        const protocol::QueryParameters& parameters,
                                        Response& response) {
+  CO_RETURN_IF_ERROR(check_tables_are_known(services, *statement->plan, context.arrival, response));
   const auto& plan = std::get<BatchPlan>(statement->plan->body);
   WriteSet writes(services, session, context.arrival, parameters.consistency,
                   parameters.default_timestamp, response);
@@ -468,6 +486,8 @@ Task<Result<>> execute_batch_request(ExecutionServices& services, Session& sessi
     if (plan == nullptr) {
       co_return make_invalid_error("a batch may contain only INSERT, UPDATE and DELETE statements");
     }
+    CO_RETURN_IF_ERROR(
+        check_tables_are_known(services, *statement.plan, context.arrival, response));
     writes.record_epoch(statement);
     if (statements[index] == nullptr) writes.retain_table(statement);
     CO_RETURN_IF_ERROR(writes.bind_values(statement.plan->markers, request.entries[index].values));

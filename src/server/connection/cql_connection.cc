@@ -149,7 +149,8 @@ Result<> CqlConnection::handle_control_message(const FrameHeader& header, Bytes 
         socket_.get_output(), header.stream,
         {services_.options.sharding, protocol::kRateLimitErrorCode,
          compute_hash(format_uuid(cluster_id)),
-         to_microseconds(get_monotonic_time().time_since_epoch()), datagrams_.is_enabled()});
+         to_microseconds(get_monotonic_time().time_since_epoch()), datagrams_.is_enabled(),
+         services_.cluster.get_metadata()->get_schema().change_count});
     return {};
   }
   if (!handshake_.is_complete()) return handshake_.handle_message(header, message);

@@ -23,7 +23,9 @@ constexpr size_t kMaxClassifiedQuerySize = 16_KiB;
 constexpr size_t kMaxInspectedBodySize = 64_KiB;
 
 size_t find_size_entry(const QueuedRequest& request) {
-  return ResponseSizeEstimator::find_entry(request.header.opcode, request.body,
+  const Bytes body =
+      is_compressed(request) ? request.body.view() : get_message(request).value_or(Bytes());
+  return ResponseSizeEstimator::find_entry(request.header.opcode, body,
                                            request.statement_kind == StatementKind::scan);
 }
 

@@ -170,7 +170,7 @@ Result<> RequestExecutor::start_request(std::unique_ptr<RequestState>& state) {
   request.frame_permit.release();
   ASSIGN_OR_RETURN(const Bytes message, get_message(request));
   if (request.header.flags & protocol::kCustomPayloadFlag) [[unlikely]]
-    RETURN_IF_ERROR(read_first_attempt_time(request));
+    RETURN_IF_ERROR(read_custom_payload(request));
   services_.requests_in_flight.add_pending();
   state->start_time = get_monotonic_time();
   switch (request.header.opcode) {

@@ -3,6 +3,19 @@
 #include "protocol/handshake.h"
 
 namespace widecore::server {
+namespace {
+
+Result<std::optional<int64_t>> find_long_value(Bytes custom_payload, std::string_view key) {
+  const std::optional<Bytes> value = protocol::find_custom_payload_value(custom_payload, key);
+  if (!value) return std::nullopt;
+  if (value->size() != sizeof(int64_t)) {
+    return make_error(ErrorCode::protocol_error, "custom payload {} has {} bytes; expected {}", key,
+                      value->size(), sizeof(int64_t));
+  }
+  return load_big_endian<int64_t>(value->data());
+}
+
+}  // namespace
 
 Result<> check_frame_boundary(const protocol::FrameHeader& header, size_t max_body_size) {
   if (header.version != protocol::kRequestVersion) [[unlikely]] {
@@ -53,20 +66,19 @@ Result<Bytes> get_message(const QueuedRequest& request) {
   return parts.message;
 }
 
-Result<> read_first_attempt_time(QueuedRequest& request) {
+Result<> read_custom_payload(QueuedRequest& request) {
   ASSIGN_OR_RETURN(const protocol::FrameBody parts,
                    protocol::split_frame_body(request.header, request.body));
-  const std::optional<Bytes> value =
-      protocol::find_custom_payload_value(parts.custom_payload, protocol::kFirstAttemptPayloadKey);
-  if (!value) return {};
-  if (value->size() != sizeof(int64_t)) {
-    return make_error(ErrorCode::protocol_error, "custom payload {} has {} bytes; expected {}",
-                      protocol::kFirstAttemptPayloadKey, value->size(), sizeof(int64_t));
-  }
+  ASSIGN_OR_RETURN(const auto change_count,
+                   find_long_value(parts.custom_payload, protocol::kSchemaPayloadKey));
+  if (change_count) request.socket_arrival.schema_change_count = *change_count;
+  ASSIGN_OR_RETURN(const auto time,
+                   find_long_value(parts.custom_payload, protocol::kFirstAttemptPayloadKey));
+  if (!time) return {};
   // No TTL is longer, and the difference of two such times does not overflow.
   constexpr int64_t kLimit = to_microseconds(std::chrono::years(100));
   request.socket_arrival.first_attempt_time =
-      MonotonicTime(std::clamp(load_big_endian<int64_t>(value->data()), -kLimit, kLimit) * 1us);
+      MonotonicTime(std::clamp(*time, -kLimit, kLimit) * 1us);
   return {};
 }
 

@@ -21,8 +21,8 @@ Result<> decompress_request(QueuedRequest& request, size_t max_body_size);
 // Returns the part of the uncompressed `request` that follows its custom payload.
 Result<Bytes> get_message(const QueuedRequest& request);
 
-// Sets ArrivalInterval::first_attempt_time of an uncompressed `request` with a custom payload.
-// Errors: protocol_error.
-Result<> read_first_attempt_time(QueuedRequest& request);
+// Sets ArrivalInterval::first_attempt_time and schema_change_count of an uncompressed `request`
+// with a custom payload. Errors: protocol_error.
+Result<> read_custom_payload(QueuedRequest& request);
 
 }  // namespace widecore::server
