@@ -35,7 +35,6 @@ def start_nodes(
         yield start
 
 
-@expect_failure("a counter's round awaits its sync without a deadline")
 def test_increments_continue_after_the_log_of_their_leader_fails(
     start_nodes: Callable[[int], LocalCluster],
 ) -> None:

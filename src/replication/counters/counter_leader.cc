@@ -17,6 +17,7 @@ constexpr size_t kBatchOverheadBytes = 512;
 constexpr size_t kMaxRaisedShardCount = 16384;
 constexpr size_t kMaxConcurrentFoldCount = 16;
 constexpr Duration kFoldTimeout = 2s;
+constexpr Duration kMaxLogCommitDuration = 1s;
 // A lineage that started further in the future has a time from before a correction of the clocks.
 constexpr Duration kMaxLineageLead = 1s;
 
@@ -31,6 +32,14 @@ ConsistencyLevel select_read_level(ConsistencyLevel write_level) {
 }  // namespace
 
 Task<Result<>> CounterLeader::apply_deltas(Mutation mutation, RequestOptions options) {
+  // The next round of a partition needs the sync of the last, and must not start without it.
+  if (const Duration duration = store_.get_log_commit_duration();
+      duration > kMaxLogCommitDuration) {
+    co_return make_error(ErrorCode::not_ready,
+                         "the replica cannot lead an increment: its commit log has been writing "
+                         "for {} ms",
+                         duration / 1ms);
+  }
   if (queued_bytes_ >= kMaxQueuedBytes) {
     co_return make_error(ErrorCode::overloaded, "over {} bytes of counter increments are queued",
                          kMaxQueuedBytes);

@@ -299,6 +299,20 @@ TEST_F(CounterTest, NodeWithAFullDiskLetsAnotherReplicaLead) {
             2);
 }
 
+TEST_F(CounterTest, NodeWithAStalledLogLetsAnotherReplicaLead) {
+  ASSERT_OK(add_delta(0, 1));
+  DiskOptions& disk = cluster.get_machine(0).get_disk().get_options();
+  const DiskOptions original = disk;
+  disk.min_latency = disk.max_latency = 20s;
+  ASSERT_FALSE(add_delta(0, 100));
+  simulation.run_for(1s);
+  ASSERT_OK(add_delta(0, 10));
+  disk = original;
+  simulation.run_for(1min);
+  ASSERT_OK(add_delta(0, 1000));
+  EXPECT_EQ(read_total(2), 1111);
+}
+
 // Counters with a clustering key and a static column.
 class CounterBatchTest : public CounterTest {
  protected:
