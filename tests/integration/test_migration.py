@@ -190,6 +190,27 @@ def test_copy_holds_the_floor_of_a_target_with_a_short_grace_period(
     assert run_migrate(session, "copy", tmp_path).returncode == 0
 
 
+def test_copy_refuses_only_a_value_above_the_size_limit_of_the_target(
+    session: Session, start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
+) -> None:
+    options = ClusterOptions(node_count=1, cores_per_node=1, settings={"max_frame_size": "64K"})
+    target = start_cluster(options).open_session()
+    create_keyspace(target, "ks", replication_factor=1)
+    for side in (session, target):
+        side.execute("CREATE TABLE events (p int, c int, v blob, PRIMARY KEY (p, c))")
+    insert = session.prepare("INSERT INTO events (p, c, v) VALUES (0, ?, ?)")
+    for c, size in enumerate((40_000, 40_000, 70_000)):
+        session.execute(insert, (c, bytes(size)))
+    copy = ("migrate", "copy", "--source-is-read-only", "--row-markers=all")
+    table_options = list_table_options(session, target, tmp_path)
+    result = run_widecore(*copy, *table_options, check=False)
+    assert result.returncode == 1 and 'row {"p": 0, "c": 2} has 70000 bytes' in result.stderr
+    assert select_rows(target, "SELECT c FROM events") == []
+    session.execute("DELETE FROM events WHERE p = 0 AND c = 2")
+    run_widecore(*copy, *table_options)
+    assert select_rows(target, "SELECT c FROM events") == [(0,), (1,)]
+
+
 def test_tombstones_of_copied_lists_raise_no_floor(
     start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
 ) -> None:

@@ -35,6 +35,7 @@ class CopySource {
       }
     }
     CO_RETURN_IF_ERROR(co_await hold_purging_if_needed(rows));
+    co_await fetch_limits_if_needed(rows);
     cursor = std::move(next_cursor);
     co_return rows;
   }
@@ -79,6 +80,20 @@ class CopySource {
                       kMinGraceSecondsWithoutHold);
     }
     co_return result;
+  }
+
+  // The target reports its size limit with a hold. If that is refused, the write will tell.
+  Task<> fetch_limits_if_needed(std::span<const Row> rows) {
+    const auto has_large_value = [](const Row& row) {
+      return std::ranges::any_of(
+          row.values, [](const TimedValue& value) { return value.value.size() > kMaxBatchBytes; });
+    };
+    if (!migration_.is_target_widecore || is_hold_refused_ || hold_.has_started() ||
+        std::ranges::none_of(rows, has_large_value)) {
+      co_return;
+    }
+    const Result<> result = co_await hold_.renew_if_due();
+    is_hold_refused_ = !result;
   }
 
   // Returns why `row` cannot be copied, or an empty string.
@@ -134,6 +149,7 @@ class CopySource {
   const TableLayout& layout_ = migration_.target_layout;
   Semaphore read_permits_{options_.max_concurrent_writes};
   PurgeHold hold_{migration_, /*snapshot_seconds=*/std::nullopt};
+  bool is_hold_refused_ = false;
 };
 
 // An application that binds such a key in another order would miss the copied row.

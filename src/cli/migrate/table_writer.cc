@@ -13,8 +13,6 @@ using client::Value;
 using Kind = DataColumn::Kind;
 
 constexpr size_t kMaxBatchWriteCount = 256;
-// Every widecore node accepts a request of this size. Only a single value can exceed it.
-constexpr size_t kMaxBatchBytes = 60_KiB;
 // Bounds the size of the prepared INSERT.
 constexpr size_t kMaxInsertValueCount = 256;
 // Older values are read again, since the target may purge a deletion that followed their read.
