@@ -47,9 +47,10 @@ class Migration:
     def run_import(self, snapshots: Snapshots, *options: str) -> None:
         run_widecore("migrate", *self.list_import_arguments(snapshots), *options)
 
-    def check_import_is_refused(self, snapshots: Snapshots, message: str) -> None:
+    def check_import_is_refused(self, snapshots: Snapshots, *messages: str) -> None:
         result = run_widecore("migrate", *self.list_import_arguments(snapshots), check=False)
-        assert result.returncode == 1 and message in result.stderr, result.stderr
+        assert result.returncode == 1, result.stderr
+        assert all(message in result.stderr for message in messages), result.stderr
         assert select_rows(self.target, "SELECT * FROM events") == []
 
     def check_both_tables(self, expected_rows: list[tuple[object, ...]]) -> None:

@@ -12,16 +12,18 @@ from dataclasses import dataclass
 from random import Random
 from typing import Any
 
-from cassandra import RequestExecutionException
+from cassandra import DriverException
 from cassandra.cluster import NoHostAvailable, Session
 from cassandra.connection import ConnectionException
+from cassandra.protocol import ErrorMessage
 
 from differential.cassandra_migration import Migration
 from harness.cluster import BINARY, LocalCluster, select_rows, wait_until
-from harness.migration import TTL_TOLERANCE_S, execute_statements, list_table_options
+from harness.migration import execute_statements, list_table_options
 
 MODES = ("import_under_dual_writes", "import_read_only", "copy_to_widecore", "copy_to_cassandra")
 PARTITION_COUNT = 60
+TTL_TOLERANCE_S = 10  # As in `compare`. A fault can delay a write.
 STATEMENT_COUNT = 900
 VALUE_COUNT = 3  # Of each clustering column and collection key.
 # Each type's literal, in which N stands for a number.
@@ -222,6 +224,7 @@ class Round:
                     else:
                         self.cluster.nodes[-1].kill_process()
                         self.cluster.start_node(self.cluster.nodes[-1])
+                        self.cluster.nodes[-1].wait_until_recovered()
                 errors = process.stderr.read()
             if process.returncode == 0:
                 return 0, errors
@@ -303,7 +306,7 @@ def repeat_until_success(execute: Callable[[str], object], statement: str) -> No
     def try_statement() -> bool:
         try:
             execute(statement)
-        except (NoHostAvailable, RequestExecutionException, ConnectionException):
+        except (NoHostAvailable, DriverException, ConnectionException, ErrorMessage):
             return False
         return True
 

@@ -243,14 +243,14 @@ def test_import_names_every_unwritable_row_before_its_first_write(migration: Mig
     query = "SELECT ttl(t) FROM events WHERE p = 4"
     wait_until(lambda: select_rows(source, query) == [(None,)], "the TTL has ended")
     snapshots = migration.take_snapshots()
-    for message in (
+    migration.check_import_is_refused(
+        snapshots,
         'row {"p": 1} has the timestamp',
         'row {"p": 100} has the timestamp',
         'row {"p": 2} has in column t an invalid time',
         'row {"p": 3} has 5242880 bytes in column b',
         "because 4 rows",
-    ):
-        migration.check_import_is_refused(snapshots, message)
+    )
     migration.run_import(snapshots, "--skip-unwritable")
     rows = select_rows(migration.target, "SELECT * FROM events")
     assert sorted(rows) == [(p, None, None, None) for p in range(100)]
