@@ -12,7 +12,6 @@ from feature_campaign.counter_batches import CELLS, DIGIT_COUNT, Batch, Cell, ge
 from feature_campaign.recording import Request
 
 ACTIVE_KEY_COUNT = 4
-LEVELS = ["QUORUM", "LOCAL_QUORUM", "ONE"]
 # The request, and its item or None for the whole partition.
 Deletion = tuple[Request, int | None]
 
@@ -22,8 +21,10 @@ class ResetCounterWorkload:
 
     write_fraction = 0.6
 
-    def __init__(self, table: str) -> None:
+    def __init__(self, table: str, datacenter_count: int = 1) -> None:
         self.table = table
+        # The checks need quorums that intersect.
+        self._levels = ["QUORUM", "LOCAL_QUORUM" if datacenter_count == 1 else "QUORUM", "ONE"]
         self.reads: list[Request] = []
         self.batches: defaultdict[int, list[Batch]] = defaultdict(list)
         self.deletions: defaultdict[int, list[Deletion]] = defaultdict(list)
@@ -31,7 +32,10 @@ class ResetCounterWorkload:
         self._lock = threading.Lock()
 
     def draw_write(self) -> Request:
-        request, index = Request(level=random.choice(LEVELS)), random.randrange(ACTIVE_KEY_COUNT)
+        request, index = (
+            Request(level=random.choice(self._levels)),
+            random.randrange(ACTIVE_KEY_COUNT),
+        )
         with self._lock:
             key = self._active_keys[index]
             if random.random() < 0.15:
@@ -52,7 +56,9 @@ class ResetCounterWorkload:
         return request
 
     def draw_read(self) -> Request:
-        return make_read(self.table, [random.choice(self._active_keys)], random.choice(LEVELS))
+        return make_read(
+            self.table, [random.choice(self._active_keys)], random.choice(self._levels)
+        )
 
     def list_full_reads(self) -> list[Request]:
         keys = list(self.batches)

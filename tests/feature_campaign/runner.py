@@ -49,7 +49,7 @@ class Campaign:
             "refresh.current", MAX_BACKDATING_S, is_alias=True, read_level=read_level
         )
         self._cluster, self._stop_event = cluster, threading.Event()
-        self.resets = ResetCounterWorkload("saved.resets")
+        self.resets = ResetCounterWorkload("saved.resets", cluster.options.datacenter_count)
         self.restore_count = 0
         self._saved_workloads: list[Workload] = [
             registers.RegisterWorkload("saved.plain", MAX_BACKDATING_S),
