@@ -31,6 +31,11 @@ mutations of those records after its last scan. The [internals](../../docs/inter
 **A wrong first attempt.** The read of the record to be copied used the row's position as a range boundary, which selects
 nothing. No record was retained, and the tests under load showed 577 debits beside 440 credits.
 
+**A consequence of sharing the buckets.** A new search for the live records of an alias read whole partitions, and replayed
+retained batches into an added table. The alias simulation found it. Every reader of a batch log must start at time 0.
+
+**Not tested.** No directed test has a coordinator that completes a batch with a schema from before the hold.
+
 ## Costs
 
 - Each logged batch confirms its schema once more in the background, with no message while its core has a lease.
