@@ -55,13 +55,18 @@ class LegacyKeyTest : public QueryTest {
                         "INSERT INTO source (k, c, v) VALUES ((null, 1), 3, 30)"});
     copy_partition("source", normalized_key_, "t", bound_key_);
   }
-  // Writes the column `padding`, or one of its elements, to the legacy partition.
-  void store_large_cell(int row, size_t size, std::optional<int> element = {}) {
+  void add_padding_column() {
+    execute_statements({"ALTER TABLE source ADD padding map<int, blob>",
+                        "ALTER TABLE t ADD padding map<int, blob>"});
+  }
+  // Writes one element of `padding` to the legacy partition. Each call needs another `element`.
+  void store_large_cell(int row, int element, size_t size) {
     const std::string value(size, 'x');
-    const std::string target = element ? fmt::format("padding[{}]", *element) : "padding";
-    if (row == 0 && element.value_or(0) == 0) store_legacy_rows();
-    EXPECT_OK(send_query(fmt::format("UPDATE t SET {} = ? WHERE k = ? AND c = {}", target, row),
-                         {.values = {Value(value), Value(bound_key_)}}));
+    const std::string source_key = encode_integer(4) + encode_integer(element) + second_field_;
+    EXPECT_OK(send_query(
+        fmt::format("UPDATE source SET padding[{}] = ? WHERE k = ? AND c = {}", element, row),
+        {.values = {Value(value), Value(source_key)}}));
+    copy_partition("source", source_key, "t", bound_key_);
   }
   void execute_with_key(std::string_view text) {
     EXPECT_OK(send_query(text, {.values = {Value(bound_key_)}})) << text;
@@ -217,9 +222,9 @@ TEST_F(LegacyKeyTest, MoveCopiesALargePartitionWithItsTombstonesAndDeletesTheSou
 }
 
 TEST_F(LegacyKeyTest, MoveShowsNoPartOfAPartition) {
-  execute_statements({"ALTER TABLE t ADD padding blob"});
+  add_padding_column();
   constexpr int kRowCount = 40;
-  for (int row = 0; row < kRowCount; ++row) store_large_cell(row, 100_KiB);
+  for (int row = 0; row < kRowCount; ++row) store_large_cell(row, row, 100_KiB);
   start_mover();
   const auto count_copied_rows = [&] {
     const Token token = compute_token(normalized_key_);
@@ -247,8 +252,8 @@ TEST_F(LegacyKeyTest, MoveShowsNoPartOfAPartition) {
 }
 
 TEST_F(LegacyKeyTest, MoveKeepsARowThatItCannotCopy) {
-  execute_statements({"ALTER TABLE t ADD padding map<int, blob>"});
-  for (int element = 0; element < 260; ++element) store_large_cell(0, 512_KiB, element);
+  add_padding_column();
+  for (int element = 0; element < 260; ++element) store_large_cell(0, element, 512_KiB);
   start_mover();
   simulation_.run_for(30s);
   EXPECT_EQ(get_table()->legacy_key_stage, LegacyKeyStage::copying);
