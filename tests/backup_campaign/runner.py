@@ -21,7 +21,7 @@ from faults.injection import block_links, list_links_between
 from feature_campaign.injector import Injector, wait_until_ready
 from feature_campaign.procedures import RETRY_TIMEOUT_S, repeat_request, repeat_statement
 from feature_campaign.recording import Client, Request
-from harness.cluster import BINARY, ClusterOptions, LocalCluster, Node, run_cluster
+from harness.cluster import BINARY, ClusterOptions, LocalCluster, Node, run_cluster, wait_until
 from harness.s3_mock import run_s3_mock
 
 # Methods of NodeFaults.
@@ -124,7 +124,6 @@ class Campaign:
         backup = self._repeat_command(
             self._source, "create", f"--name={name}", "--segment-bytes=4096"
         )
-        self._load_event.clear()
 
         repeat_statement(self._target, f"DROP KEYSPACE IF EXISTS {KEYSPACE}")
         create_keyspace(self._target)
@@ -185,6 +184,11 @@ class Campaign:
             self.event_counts["repeated command"] += 1
             is_complete = self._run_command(generator.choice(cluster.nodes), arguments, 0.2)
         span.end = time.monotonic()
+        self._load_event.clear()
+        # A node refuses this while an interrupted command runs, which would disturb a later round.
+        for node in cluster.nodes:
+            verify = partial(self._run_command, node, ["verify"], start_delay_s=0)
+            wait_until(verify, f"node {node.number} has verified the backup", RETRY_TIMEOUT_S, 0.5)
         return span
 
     def _run_command(

@@ -36,6 +36,7 @@ from harness.migration import (
     execute_statements,
     generate_history,
 )
+from harness.releases import run_release_cluster
 from harness.s3_server import BUCKET, SECRET_ACCESS_KEY, S3Server, run_s3_server
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
@@ -320,3 +321,22 @@ def test_oversized_value_omits_only_its_partition(
         select_rows(session, f"SELECT count(k) FROM ks.{name}") for name in (*tables, "current")
     ]
     assert counts == [[(49,)], [(50,)], [(50,)], [(50,)]]
+
+
+def test_row_that_release_0_4_0_saved_in_part_is_reported(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    location = f"file://{tmp_path}/backups"
+    with run_release_cluster("0.4.0", tmp_path / "old", ClusterOptions(1, 1, "2G")) as source:
+        session = source.open_session()
+        create_keyspace(session, "ks", replication_factor=1)
+        session.execute("CREATE TABLE t (k int PRIMARY KEY, v map<int, blob>)")
+        update = session.prepare("UPDATE t SET v[?] = ? WHERE k = ?")
+        session.execute(update, [0, b"small", 0])
+        for index in range(33):
+            session.execute(update, [index, bytes(4 << 20), 7])
+        run_backup_command(source.nodes[0], "create", location)
+    target = start_cluster(ClusterOptions(1, 1))
+    for command in ("verify", "restore"):
+        assert "above 127 MiB" in get_backup_error(target.nodes[0], command, location)
+    assert select_rows(target.open_session(), "SELECT * FROM ks.t") == [(0, {0: b"small"})]
