@@ -80,6 +80,7 @@ class Campaign:
         self._settings, self._source, self._target = settings, source, target
         self._location, self._random = location, random.Random(settings.seed)
         self._stop_event, self._load_event = threading.Event(), threading.Event()
+        self._step_start_time = time.monotonic()
         create_keyspace(source)
         for table in (*PLAIN_TABLES, COUNTER_TABLE):
             columns = model.COUNTER_COLUMNS if table == COUNTER_TABLE else model.COLUMNS
@@ -107,10 +108,13 @@ class Campaign:
             while not self._stop_event.is_set():
                 if self._load_event.wait(0.1):
                     request = client.send_request(self.model.draw_request(generator, own_writes))
-                    time.sleep(0.01 if request.outcome == Outcome.OK else 0.1)
+                    # The rate falls, so that a slow step does not enlarge all later backups.
+                    period_s = 0.01 * (1 + time.monotonic() - self._step_start_time)
+                    time.sleep(period_s if request.outcome == Outcome.OK else 0.1)
 
     def _run_round(self, index: int) -> None:
         name = BACKUP_NAMES[index % len(BACKUP_NAMES)]
+        self._step_start_time = time.monotonic()
         self._load_event.set()
         for _ in range(self._random.randint(1, 2)):
             definition = next(self._refresh_steps)
@@ -122,7 +126,10 @@ class Campaign:
             for node in self._source.nodes:  # Flushed tables get more segments.
                 node.run_admin_command("flush")
         backup = self._repeat_command(
-            self._source, "create", f"--name={name}", "--segment-bytes=4096"
+            self._source,
+            "create",
+            f"--name={name}",
+            f"--segment-bytes={4096 + 4 * len(self.model.writes)}",
         )
 
         repeat_statement(self._target, f"DROP KEYSPACE IF EXISTS {KEYSPACE}")
@@ -163,7 +170,8 @@ class Campaign:
         with ThreadPoolExecutor() as executor, self._location.inject_faults():
             injection = executor.submit(inject_fault)
             time.sleep(max(0, -fault_delay_s))
-            span = Request(start=time.monotonic())
+            self._step_start_time = time.monotonic()
+            span = Request(start=self._step_start_time)
             commands = [
                 partial(
                     self._run_command,
