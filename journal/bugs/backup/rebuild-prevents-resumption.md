@@ -8,6 +8,10 @@
 
 **Fix.** A node that starts without a purge state and without rows, in a cluster that tracks first writes, only writes the marker.
 
-**Cost.** None.
+That passed the original case, 25 rebuilds. A simulation with a slow disk then showed a second path: a purge round reached the node before its rebuild had learned the hold, and dated the rows at its fence of 0. A node without a purge state now fetches the holds of the oldest peer that answers, and rounds wait for that.
+
+**Failed attempt.** The node refused a round that would date a table which it did not serve. After a join, that stopped all rounds of a healthy cluster.
+
+**Cost.** None. If that peer is no replica of the table, it lacks the hold, and the needless refusal can still occur.
 
 **Test.** `ClusterRestoreTest.RestoreResumesAfterARebuild`.

@@ -85,6 +85,18 @@ std::vector<TableId> list_learned_holds(const PurgeState& state, const PurgeStat
   return table_ids;
 }
 
+// Returns the reset of `state`, and its holds of the tables of `schema`.
+PurgeState select_reset_and_holds(const PurgeState& state, const Schema& schema) {
+  PurgeState selected(state.get_reset());
+  for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+    for (const auto& [name, table] : keyspace->tables) {
+      const TableId id = table->table_id;
+      if (state.has_hold_time(id)) selected.raise_hold_time(id, state.get_hold_time(id));
+    }
+  }
+  return selected;
+}
+
 std::vector<storage::Store*> list_stores(const std::vector<PurgeCore>& cores) {
   std::vector<storage::Store*> stores(cores.size());
   std::ranges::transform(cores, stores.begin(), &PurgeCore::store);
@@ -239,19 +251,21 @@ Task<> PurgeService::start_service() {
   if (!cores_[0].gate->is_state_known()) {
     spawn(recover_state());
   } else if (get_state() == PurgeState()) {
-    spawn(learn_reset());
+    initial_learning_.spawn(learn_reset_and_holds());
   }
 }
 
 // A node that copies no range would stamp its writes with an epoch from before the reset. If the
-// oldest peer cannot tell it, the next round does.
-Task<> PurgeService::learn_reset() {
+// oldest peer cannot tell it, the next round does. Without the holds, an emptied node would take
+// the rows of a restore for first writes of any age.
+Task<> PurgeService::learn_reset_and_holds() {
   const auto metadata = get_metadata();
   for (NodeId node = 0; node < static_cast<NodeId>(metadata->get_nodes().size()); ++node) {
     if (node == metadata->get_local_node_id() || !metadata->get_node(node).is_participant())
       continue;
     const Result<PurgeState> state = co_await fetch_state(node);
-    if (state && co_await merge_state(PurgeState(state->get_reset()))) break;
+    if (state && co_await merge_state(select_reset_and_holds(*state, metadata->get_schema())))
+      break;
   }
 }
 
@@ -522,6 +536,7 @@ Task<Result<PurgeProbeResponse>> PurgeService::handle_request(PurgeProbeRequest 
 }
 
 Task<Result<std::monostate>> PurgeService::handle_request(PurgeRaiseRequest request) {
+  co_await initial_learning_.wait();
   PurgeState first_writes(get_state().get_reset());
   if (request.min_write_time > get_state().get_min_write_time() ||
       request.range_state.horizon.time != 0) {

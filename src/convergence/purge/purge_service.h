@@ -163,7 +163,7 @@ class PurgeService {
   Task<> record_untracked_tables();
   Task<> write_tracking_marker();
   Task<> recover_state();
-  Task<> learn_reset();
+  Task<> learn_reset_and_holds();
   double measure_horizon_age() const;
 
   rpc::RpcService& rpc_;
@@ -175,6 +175,7 @@ class PurgeService {
   bool is_directory_new_ = false;  // At the start, it had no purge state and no rows.
   FloorService floors_{rpc_, clock_, cores_, options_.margin};
   FloorInstallation batch_log_floors_;  // Of the nodes of the last raise_write_cutoff().
+  WaitGroup initial_learning_;          // Runs learn_reset_and_holds().
   Semaphore state_mutex_{1};
   // What the callers that wait for the mutex will add. One save stores all of it.
   PurgeState queued_additions_;

@@ -124,7 +124,11 @@ TEST_F(ClusterRestoreTest, RestoreResumesAfterARebuild) {
     machine.cut_power();
     ASSERT_OK(send_query("INSERT INTO ks.t (k) VALUES (0)", ConsistencyLevel::quorum));
     machine.get_disk().wipe_contents();
+    DiskOptions& options = machine.get_disk().get_options();
+    const DiskOptions fast_options = options;
+    options.min_latency = options.max_latency = 20ms * (1 << round);
     start_node(2);
+    options = fast_options;
   }
   ASSERT_OK(run_command(0, "backup-restore", add_location()));
   EXPECT_THAT(select_rows(kSelectKeys), SizeIs(kRowCount));
