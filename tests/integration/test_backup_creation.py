@@ -52,6 +52,34 @@ def test_transient_errors_and_damaged_uploads_are_repeated(
     assert run_backup_command(cluster.nodes[0], "verify", LOCATION)["partition_count"] == 100
 
 
+def test_deleted_backup_does_not_resume_under_its_remaining_hold(
+    start_cluster: StartCluster, s3_mock: S3Mock, tmp_path: Path
+) -> None:
+    cluster = start_single_node(start_cluster, s3_mock.write_config_file(tmp_path / "s3"))
+    [node] = cluster.nodes
+    write_records(create_records_table(cluster.open_session(), replication_factor=1), range(10))
+
+    def kill_node_at_manifest(request: S3Request) -> bool:
+        if request.command == "PUT" and request.key.endswith("/manifest"):
+            s3_mock.objects[request.key] = request.body
+            node.kill_process()
+            return True
+        return False
+
+    s3_mock.intercept_request = kill_node_at_manifest
+    get_backup_error(node, "create", LOCATION, "--name=daily")
+    s3_mock.intercept_request = lambda _: False
+    wait_until(lambda: not node.is_running(), "the node has exited")
+    cluster.start_node(node)
+    assert run_backup_command(node, "verify", LOCATION)["partition_count"] == 10
+    [manifest_key] = [key for key in s3_mock.objects if key.endswith("/manifest")]
+    del s3_mock.objects[manifest_key]
+    session = cluster.open_session()
+    session.set_keyspace("ks")
+    write_records(session, range(10, 20))
+    assert run_backup_command(node, "create", LOCATION, "--name=daily")["partition_count"] == 20
+
+
 def test_other_nodes_replace_one_that_the_location_refuses(
     start_cluster: StartCluster, s3_mock: S3Mock, tmp_path: Path
 ) -> None:

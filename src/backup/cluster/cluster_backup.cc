@@ -201,6 +201,12 @@ class BackupCreation {
           hold->second.change_count >= oldest_change_count) {
         continue;
       }
+      // The script directly precedes the manifest. That may have been deleted, while a crash has
+      // kept the hold, so the name may now stand for a later backup.
+      CO_ASSIGN_OR_RETURN(const DirectoryListing listing,
+                          co_await location_.list_directory(backup.directory + "/"));
+      const std::string script_name = get_schema_script_name(backup.directory);
+      if (listing.object_sizes.contains(script_name.substr(backup.directory.size() + 1))) continue;
       oldest_change_count = hold->second.change_count;
       oldest = std::move(backup);
     }
