@@ -186,9 +186,9 @@ TEST_F(ClusterRestoreTest, ObjectsThatNoSingleStatementCreatesAreRestored) {
                                nested_type),
                    "INSERT INTO ks.t (k, s) VALUES (1, 1)"});
   for (int step = 0; step < 6; ++step) {
-    std::vector<std::string> columns;
-    for (int index = 0; index < 50; ++index) {
-      columns.push_back(fmt::format("c{}_{:01000} int", step, index));
+    std::vector<std::string> columns(50);
+    for (size_t index = 0; index < columns.size(); ++index) {
+      columns[index] = fmt::format("c{}_{:01000} int", step, index);
     }
     execute_queries({fmt::format("ALTER TABLE ks.t ADD ({})", fmt::join(columns, ", "))});
   }
