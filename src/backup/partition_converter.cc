@@ -10,9 +10,6 @@
 namespace widecore::backup {
 namespace {
 
-// 142 years in microseconds. Data can pass through 2,047 restores before its order is lost.
-constexpr Timestamp kCounterTimestampShift = Timestamp{1} << 52;
-
 Timestamp lower_timestamp(Timestamp timestamp) {
   return std::max(timestamp, kMissingTimestamp + 1 + kCounterTimestampShift) -
          kCounterTimestampShift;

@@ -7,6 +7,9 @@
 
 namespace widecore::backup {
 
+// 142 years in microseconds. Data can pass through 2,047 restores before its order is lost.
+inline constexpr Timestamp kCounterTimestampShift = Timestamp{1} << 52;
+
 // Rewrites the partitions of a snapshot's table for a table of this cluster, whose columns may have
 // other ids.
 class PartitionConverter {

@@ -228,7 +228,8 @@ RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTarge
                       .target_id = target.table->table_id,
                       .is_finished = is_finished,
                       .next_source_column_id = target.source->next_column_id,
-                      .source_legacy_key_stage = target.source->legacy_key_stage});
+                      .source_legacy_key_stage = target.source->legacy_key_stage,
+                      .lowers_timestamps = target.converter.lowers_timestamps()});
     for (const ColumnSchema& column : target.source->columns) {
       if (column.is_primary_key()) continue;
       const ColumnSchema* target_column = target.table->find_column(column.name);
@@ -263,10 +264,12 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
                       match_tables(manifest, metadata->get_schema(),
                                    is_from_this_cluster(manifest, *metadata), request, summary));
   for (const Snapshot& part : chain) CO_RETURN_IF_ERROR(co_await check_data_files(part));
+  CO_RETURN_IF_ERROR(
+      co_await check_counter_sources(context, ledger, chain, targets, request.report_progress));
   if (!request.allows_purged_deletions) {
     CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(context, targets, summary.targets));
     CO_RETURN_IF_ERROR(check_snapshot_kept_deletions(targets));
-    CO_RETURN_IF_ERROR(co_await check_counter_deletions(context, manifest, targets));
+    CO_RETURN_IF_ERROR(co_await check_counter_deletions(context, ledger, manifest, targets));
   }
 
   CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));

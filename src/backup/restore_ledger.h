@@ -35,8 +35,10 @@ struct RestoredTable {
   // version 4 on.
   std::set<uint64_t> earlier_loss_ids;
   LegacyKeyStage source_legacy_key_stage = LegacyKeyStage::stored;  // From format version 5 on.
+  bool lowers_timestamps = false;  // See PartitionConverter. From format version 6 on.
   WIDECORE_FIELDS(source_keyspace, source_id, target_id, absent_columns, is_finished,
-                  source_columns, next_source_column_id, earlier_loss_ids, source_legacy_key_stage)
+                  source_columns, next_source_column_id, earlier_loss_ids, source_legacy_key_stage,
+                  lowers_timestamps)
 };
 
 // The tables that a node has begun to restore from one snapshot.

@@ -1,6 +1,7 @@
 """A restore of counters adds what the table lacks, and removes no increment of the table."""
 
 import shutil
+import time
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -19,6 +20,8 @@ from harness.cluster import (
     select_rows,
     wait_until,
 )
+from harness.known_issues import assert_promise, expect_failure
+from harness.releases import run_release_cluster, upgrade_all_nodes, use_release
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
 COLUMNS = "(p int, c int, s counter STATIC, a counter, PRIMARY KEY (p, c))"
@@ -135,6 +138,94 @@ def test_snapshot_that_follows_a_deletion_in_the_target_is_refused(
     session = cluster.open_session()
     assert select_rows(session, "SELECT a FROM ks.used") == [(11,)]
     assert select_rows(session, "SELECT a FROM ks.reset WHERE p = 0 AND c = 0") == [(1,)]
+
+
+def restore_into_table(node: Node, name: str, table: str) -> str:
+    """Returns the error message, which is empty after a success."""
+    command = ("admin", "--host", node.address, "restore", f"--name={name}", f"--into={table}")
+    result = run_widecore(*command, check=False)
+    return result.stderr if result.returncode else ""
+
+
+def test_restore_of_an_earlier_snapshot_does_not_admit_a_later_one(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(ClusterOptions(1, 1, "128M"))
+    [node] = cluster.nodes
+    create_table(cluster)
+    execute(cluster, f"CREATE TABLE ks.reset {COLUMNS}", format_increment(1))
+    node.run_admin_command("snapshot", "--name=early", "--table=ks.t")
+    execute(cluster, "DELETE FROM ks.reset WHERE p = 1", format_increment(150, partition=1))
+    node.run_admin_command("snapshot", "--name=late", "--table=ks.t")
+    time.sleep(2)  # The purge hold of the restore has a resolution of one second.
+    assert restore_into_table(node, "early", "reset") == ""
+    assert "has deletions from before the snapshot" in restore_into_table(node, "late", "reset")
+
+
+def test_snapshots_from_before_and_after_a_restore_are_not_merged(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(ClusterOptions(1, 1, "128M"))
+    [node] = cluster.nodes
+    create_table(cluster)
+    execute(cluster, *(f"CREATE TABLE ks.{name} {COLUMNS}" for name in ("u", "v", "w")))
+    for name, delta in (("early", 100), ("middle", 50)):
+        execute(cluster, format_increment(delta))
+        node.run_admin_command("snapshot", f"--name={name}", "--table=ks.t")
+    execute(cluster, "TRUNCATE ks.t", format_increment(1))
+    node.run_admin_command("snapshot", "--name=unrelated", "--table=ks.t")
+    node.run_admin_command("restore", "--name=middle")
+    node.run_admin_command("snapshot", "--name=late", "--table=ks.t")
+
+    for table, first, second in (("u", "early", "late"), ("v", "late", "early")):
+        for _ in range(2):
+            assert restore_into_table(node, first, table) == ""
+        assert "contains restored data itself" in restore_into_table(node, second, table)
+    for name in ("early", "unrelated", "middle"):
+        assert restore_into_table(node, name, "w") == ""
+    session = cluster.open_session()
+    totals = [select_rows(session, f"SELECT a FROM ks.{table}") for table in "uvw"]
+    assert totals == [[(100,)], [(151,)], [(151,)]]
+
+
+def test_restore_of_an_earlier_release_is_not_continued(tmp_path: Path) -> None:
+    with run_release_cluster("0.4.0", tmp_path, ClusterOptions(1, 1, "128M")) as cluster:
+        [node] = cluster.nodes
+        create_table(cluster)
+        execute(cluster, *(f"CREATE TABLE ks.{name} {COLUMNS}" for name in ("used", "merged")))
+        for name, delta in (("early", 100), ("late", 50)):
+            execute(cluster, format_increment(delta))
+            node.run_admin_command("snapshot", f"--name={name}", "--table=ks.t")
+        assert restore_into_table(node, "early", "used") == ""
+        upgrade_all_nodes(cluster)
+        execute(cluster, "UPDATE ks.used SET a += 1 WHERE p = 0 AND c = 0")
+        assert "restored before feature level 6" in restore_into_table(node, "late", "used")
+
+        node.run_admin_command("snapshot", "--name=used", "--table=ks.used")
+        for name in ("used", "late"):
+            assert restore_into_table(node, name, "merged") == ""
+        assert select_rows(cluster.open_session(), "SELECT a FROM ks.merged") == [(151,)]
+
+
+@expect_failure("a cluster restore leaves no receipt, so its unchanged timestamps are not detected")
+def test_snapshot_after_a_cluster_restore_of_an_earlier_release(tmp_path: Path) -> None:
+    with run_release_cluster(
+        "0.4.0", tmp_path / "cluster", ClusterOptions(1, 1, "128M")
+    ) as cluster:
+        [node] = cluster.nodes
+        create_table(cluster)
+        execute(cluster, format_increment(100))
+        flags = ("--host", node.address, f"--location=file://{tmp_path}/backups", "--name=early")
+        with use_release("0.4.0"):
+            run_widecore("backup", "create", *flags)
+            execute(cluster, format_increment(50))
+            node.run_admin_command("snapshot", "--name=late", "--table=ks.t")
+            execute(cluster, "TRUNCATE ks.t")
+            run_widecore("backup", "restore", *flags)
+        assert read_totals(cluster) == [100]
+        upgrade_all_nodes(cluster)
+        is_refused = "nothing was restored" in restore_into_table(node, "late", "t")
+        assert_promise(is_refused or read_totals(cluster) == [150], "the restore added nothing")
 
 
 def test_restore_after_all_disks_return_to_images(start_cluster: StartCluster) -> None:
