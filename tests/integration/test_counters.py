@@ -1,6 +1,7 @@
 """Counters through the stock driver, and in snapshots."""
 
 import shutil
+import time
 from collections.abc import Callable
 from decimal import Decimal
 
@@ -8,10 +9,12 @@ import pytest
 from cassandra import InvalidRequest, WriteTimeout, WriteType
 from cassandra.cluster import Session
 from cassandra.concurrent import execute_concurrent_with_args
+from cassandra.protocol import IsBootstrappingErrorMessage
 from cassandra.query import UNSET_VALUE, BatchStatement, BatchType
 
 from faults.injection import pause_node
 from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
+from harness.known_issues import assert_promise, expect_failure
 
 CREATE_TABLE = (
     "CREATE TABLE t (p int, c int, s counter STATIC, a counter, b counter, PRIMARY KEY (p, c))"
@@ -229,3 +232,29 @@ def test_restore_counts_each_increment_once(
     for node in source.nodes:
         node.run_admin_command("restore", "--name=daily")
     assert select_rows(session, "SELECT a FROM ks.t") == [(109,)]
+
+
+@pytest.mark.parametrize(
+    "purge_margin_s", [10, pytest.param(4, marks=expect_failure("an old timestamp is raised"))]
+)
+def test_delayed_copy_of_a_deletion_removes_no_increment(
+    start_cluster: Callable[[ClusterOptions], LocalCluster], purge_margin_s: int
+) -> None:
+    cluster = start_cluster(ClusterOptions(1, 1, "128M", {"purge_margin_s": purge_margin_s}))
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.set_keyspace("ks")
+    session.execute(CREATE_TABLE)
+    timestamp = int((time.time() - 12) * 1e6)
+    session.cluster.timestamp_generator = lambda: timestamp
+
+    def try_deletion() -> None:
+        try:
+            session.execute("DELETE FROM t WHERE p = 1")
+        except IsBootstrappingErrorMessage as error:
+            assert "purge_margin_s does not allow" in str(error)
+
+    try_deletion()
+    session.execute(ADD_ONE)
+    try_deletion()
+    assert_promise(select_rows(session, "SELECT a FROM t") == [(1,)], "the increment is lost")

@@ -18,8 +18,10 @@ namespace {
 
 using protocol::OperationKind;
 
-// With a purge margin of a few seconds, ordinary delays must not refuse the deletion of a counter.
-constexpr Duration kMinRefusedDeletionLag = 30s;
+// Below this purge margin, ordinary delays would refuse the deletions of counters. So a timestamp
+// that is at most kMaxRaisedDeletionLag old is raised instead; see docs/known-issues.md.
+constexpr Duration kMinStrictPurgeMargin = 10s;
+constexpr Duration kMaxRaisedDeletionLag = 30s;
 
 // Returns the wall clock's offset at the assignment of `timestamp`, if the clock has stepped since.
 std::optional<Duration> find_outdated_wall_offset(Timestamp timestamp, ArrivalInterval arrival) {
@@ -256,7 +258,8 @@ Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan, Timesta
   if (is_deletion(plan)) {
     // Raising the timestamp instead would let a repeated copy remove later increments.
     const Duration lag = (time_.earliest - std::max<Timestamp>(timestamp, 0)) * 1us;
-    if (lag > std::max(max_lag, kMinRefusedDeletionLag)) {
+    const bool is_strict = services_.options.purge_margin >= kMinStrictPurgeMargin;
+    if (lag > (is_strict ? max_lag : kMaxRaisedDeletionLag)) {
       return make_error(ErrorCode::not_ready,
                         "the timestamp of a deletion in counter table {}.{} is {} s before this "
                         "node's clock, which purge_margin_s does not allow; correct the clock, or "
