@@ -28,7 +28,6 @@ for directory in /run /var/log; do mount -t tmpfs tmpfs $directory; done
     os.geteuid() != 0 or IS_IN_USER_NAMESPACE or not shutil.which("adduser", path=TOOL_PATH),
     reason="the test needs root and adduser",
 )
-@expect_failure("adduser refuses the account that the Dockerfile has created")
 def test_package_is_configured_after_the_useradd_of_the_dockerfile(tmp_path: Path) -> None:
     dockerfile = (REPOSITORY_ROOT / "packaging/container/Dockerfile").read_text()
     commands = re.findall(r"useradd [^&]+", dockerfile.partition("apt-get install")[0])
@@ -44,7 +43,7 @@ def test_package_is_configured_after_the_useradd_of_the_dockerfile(tmp_path: Pat
     )
     shutil.rmtree(tmp_path / "etc", ignore_errors=True)
     assert "prepared" in result.stdout, result.stderr
-    assert_promise(result.returncode == 0, result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
 @expect_failure("the result lacks the column create_statement")
