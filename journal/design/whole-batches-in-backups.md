@@ -34,7 +34,8 @@ nothing. No record was retained, and the tests under load showed 577 debits besi
 **A consequence of sharing the buckets.** A new search for the live records of an alias read whole partitions, and replayed
 retained batches into an added table. The alias simulation found it. Every reader of a batch log must start at time 0.
 
-**Not tested.** No directed test has a coordinator that completes a batch with a schema from before the hold.
+**The stale coordinator.** `WholeBatchTest.CoordinatorWhoseSchemaPredatesTheHoldRetainsItsBatch` isolates a node between
+the storing of a record and its deletion, while the hold passes its barrier.
 
 ## Costs
 
@@ -43,7 +44,7 @@ retained batches into an added table. The alias simulation found it. Every reade
 - In a cluster with a batch log, a hold delays purging and erasure. A failed backup's lasts for up to two hours.
 - The batch logs need a quorum in each datacenter, so both replicas of a datacenter that has two.
 - Each node's snapshot reads all retained records of the cluster.
-- During a restore, a saved mutation can appear before or after the rest of its partition.
+- A saved mutation is restored apart from its partition, which is a [partly open bug](../bugs/backup/batch-restored-apart-from-partition.md).
 
 ## Measurements
 

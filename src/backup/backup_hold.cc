@@ -106,6 +106,22 @@ void start_hold_expiry(BackupContext& context) {
   spawn(SchedulingClass::system, run_hold_expiry(context.get_services().cluster));
 }
 
+std::vector<std::string> describe_backup_holds(const Schema& schema, WallSeconds now) {
+  std::vector<std::string> descriptions;
+  if (cql::list_batch_logs(schema).empty()) return descriptions;
+  for (const auto& [id, hold] : schema.backup_holds) {
+    descriptions.push_back(
+        hold.expiry_time > now
+            ? fmt::format("{:016x} ends when its cluster backup is complete, or expires in {} s "
+                          "unless a backup or snapshot renews it",
+                          id, hold.expiry_time - now)
+            : fmt::format("{:016x} has expired, and ends when a metadata leader with a verified "
+                          "clock releases it",
+                          id));
+  }
+  return descriptions;
+}
+
 std::set<std::string> list_keyspaces_with_tables(const Schema& schema) {
   std::set<std::string> keyspaces;
   for (const auto& table : list_tables(schema)) keyspaces.insert(table->keyspace);

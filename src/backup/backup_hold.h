@@ -52,6 +52,9 @@ class BackupHoldKeeper {
 // Call once, on core 0. The metadata leader then releases the holds that have expired.
 void start_hold_expiry(BackupContext& context);
 
+// Describes each hold that delays purging and erasure, and how it ends.
+std::vector<std::string> describe_backup_holds(const Schema& schema, WallSeconds now);
+
 // Returns the keyspaces that have a table.
 std::set<std::string> list_keyspaces_with_tables(const Schema& schema);
 // Returns the keyspaces of list_batch_logs_of_keyspaces().

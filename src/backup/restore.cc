@@ -20,6 +20,10 @@ namespace {
 
 constexpr size_t kProgressStepBytes = 128_KiB;
 
+// All cores end one phase before any begins the next, so that no read sees a mutation of a batch
+// without the snapshot's partition that it has changed.
+enum class RestorePhase : uint8_t { partitions, batches };
+
 // What one core has omitted.
 struct RestoreOmissions {
   bool has_corrupt_blocks = false;
@@ -101,8 +105,9 @@ class FileRestorer {
       : targets_(targets), progress_(progress), partition_restorer_(context, min_expiry) {}
 
   // Restores the calling core's share of the files.
-  Task<Result<>> restore_chain(const std::vector<Snapshot>& chain) {
-    const Result<> read_status = co_await read_chain(chain);
+  Task<Result<>> restore_chain(const std::vector<Snapshot>& chain, RestorePhase phase) {
+    const Result<> read_status = co_await (
+        phase == RestorePhase::partitions ? read_chain(chain) : read_batch_files(chain[0]));
     const Result<> write_status = co_await partition_restorer_.wait_for_writes();
     omissions_.oversized_partition = partition_restorer_.get_oversized_partition();
     co_return read_status ? write_status : read_status;
@@ -121,9 +126,13 @@ class FileRestorer {
          index += get_core_count()) {
       CO_RETURN_IF_ERROR(co_await restore_archive(chain[0], index));
     }
-    for (size_t index = get_core_id(); index < manifest.batch_file_sizes.size();
+    co_return Result<>();
+  }
+
+  Task<Result<>> read_batch_files(const Snapshot& snapshot) {
+    for (size_t index = get_core_id(); index < snapshot.manifest.batch_file_sizes.size();
          index += get_core_count()) {
-      CO_RETURN_IF_ERROR(co_await restore_batches(chain[0], index));
+      CO_RETURN_IF_ERROR(co_await restore_batches(snapshot, index));
     }
     co_return Result<>();
   }
@@ -280,12 +289,21 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
   ProgressCounter progress(request.report_progress);
   RestoreReceipt receipt = make_receipt(manifest, targets, true);
   co_await ledger.add_earlier_losses(receipt);
-  const auto outcomes = co_await run_on_all_cores([&]() -> Task<Result<RestoreOmissions>> {
+  RestorePhase phase = RestorePhase::partitions;
+  const auto restore_core_files = [&]() -> Task<Result<RestoreOmissions>> {
     const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
     FileRestorer restorer(context, targets, min_expiry, progress);
-    CO_RETURN_IF_ERROR(co_await restorer.restore_chain(chain));
+    CO_RETURN_IF_ERROR(co_await restorer.restore_chain(chain, phase));
     co_return restorer.get_omissions();
-  });
+  };
+  auto outcomes = co_await run_on_all_cores(restore_core_files);
+  if (!manifest.batch_file_sizes.empty() &&
+      std::ranges::all_of(outcomes, &Result<RestoreOmissions>::has_value)) {
+    phase = RestorePhase::batches;
+    for (auto& outcome : co_await run_on_all_cores(restore_core_files)) {
+      outcomes.push_back(std::move(outcome));
+    }
+  }
   // A changed table also makes writes fail, with a less specific error.
   for (const auto& table : summary.targets) {
     CO_RETURN_IF_ERROR(check_target_is_unchanged(context.get_services(), *table));

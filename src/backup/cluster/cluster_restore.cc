@@ -216,6 +216,7 @@ class ClusterRestore {
     }
     CO_ASSIGN_OR_RETURN(LossIds earlier_loss_ids, co_await fetch_earlier_loss_ids());
     SegmentScheduler scheduler(context_, request_.report_progress);
+    std::vector<std::pair<SegmentJob, std::vector<SegmentAttempt>>> batch_jobs;
     for (const auto& [source_id, target] : targets_) {
       const uint64_t hash = compute_target_hash(cluster_id_, manifest_id_, target,
                                                 earlier_loss_ids[target.table->table_id]);
@@ -228,11 +229,25 @@ class ClusterRestore {
       job.target = target.table;
       job.is_same_table = is_same_cluster_ && target.source->uuid == target.table->uuid;
       job.min_expiry = min_expiry;
-      co_await scheduler.add_segments(
-          std::move(job), summary_.backup.manifest.list_segments(source_id), finished_indexes);
+      std::vector<SegmentAttempt> ring_segments;
+      std::vector<SegmentAttempt> batch_segments;
+      for (const SegmentAttempt& attempt : summary_.backup.manifest.list_segments(source_id)) {
+        (attempt.index < job.segment.count ? ring_segments : batch_segments).push_back(attempt);
+      }
+      if (!batch_segments.empty()) batch_jobs.emplace_back(job, std::move(batch_segments));
+      co_await scheduler.add_segments(std::move(job), std::move(ring_segments), finished_indexes);
     }
-    const Result<BackupTotals> totals =
-        co_await scheduler.run_jobs(std::bind_front(&ClusterRestore::record_segment, this));
+    const auto handle_result = std::bind_front(&ClusterRestore::record_segment, this);
+    Result<BackupTotals> totals = co_await scheduler.run_jobs(handle_result);
+    // A read must not see a mutation of a batch without the partition that it has changed.
+    if (totals && !batch_jobs.empty()) {
+      for (auto& [job, segments] : batch_jobs) {
+        const auto& finished_indexes =
+            checkpoint_.finished_segments[target_hashes_.at(job.segment.table_id)];
+        co_await scheduler.add_segments(std::move(job), std::move(segments), finished_indexes);
+      }
+      totals = co_await scheduler.run_jobs(handle_result);
+    }
     co_await save_checkpoint();
     if (!totals) co_return std::unexpected(totals.error());
     summary_.totals = *totals;

@@ -197,7 +197,7 @@ Task<Result<>> RetainedBatches::remove_all_records(const TableSchema& log, int b
         co_return make_error(ErrorCode::not_ready,
                              "a backup or snapshot retains batches of keyspace {}; repeat the "
                              "command after the end of the backup, two hours after its failure, or "
-                             "10 minutes after the snapshot",
+                             "10 minutes after the snapshot; `status` shows the remaining time",
                              log.keyspace);
       });
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backup/backup_hold.h"
 #include "cluster/cluster_service.h"
 #include "cluster/membership/start_progress.h"
 #include "cluster/tokens/replica_groups.h"
@@ -9,6 +10,7 @@
 #include "convergence/recovery/recovery_service.h"
 #include "convergence/topology/topology_service.h"
 #include "runtime/cross_core.h"
+#include "runtime/unix_time.h"
 #include "server/admin/admin_command.h"
 #include "server/admin/health.h"
 #include "server/node.h"
@@ -108,6 +110,8 @@ Task<Result<Json>> execute_status(AdminCall& call) {
   status["stop_hazards"] = health.stop_hazards;
   status["cluster_id"] = format_uuid(cluster.get_metadata()->get_topology().cluster_id);
   status["token_regrouping"] = cluster::describe_token_regrouping(cluster);
+  status["backup_holds"] =
+      backup::describe_backup_holds(cluster.get_metadata()->get_schema(), get_wall_seconds());
   status["peer_count"] = count_peers(*cluster.get_metadata());
   status["storage"] = co_await describe_storage(node);
   status["nodes"] = co_await describe_members(cluster);
@@ -158,6 +162,10 @@ std::string format_status(const Json& status) {
   const auto join_texts = [&](const char* key) {
     return fmt::format("{}", fmt::join(status.at(key).get<std::vector<std::string>>(), "; "));
   };
+  if (!status.value("backup_holds", Json::array()).empty()) {
+    summary.push_back({"Backup holds", "purging and erase-deleted-data wait for these: " +
+                                           join_texts("backup_holds")});
+  }
   summary.push_back({"Problems", status.at("problems").empty() ? "none" : join_texts("problems")});
   summary.push_back({"Safe to stop", status.at("is_safe_to_stop")
                                          ? "yes"

@@ -9,8 +9,8 @@
 namespace widecore::server {
 
 BackupFixture::BackupFixture(size_t node_count, int replication_factor,
-                             uint32_t storage_memory_percent)
-    : settings_{.core_counts = std::vector<uint32_t>(node_count, 1),
+                             uint32_t storage_memory_percent, uint32_t core_count)
+    : settings_{.core_counts = std::vector<uint32_t>(node_count, core_count),
                 .replication_factor = replication_factor,
                 .storage_memory_percent = storage_memory_percent,
                 .max_disk_latency = 100us,

@@ -14,7 +14,7 @@ namespace widecore::server {
 class BackupFixture : public testing::Test {
  protected:
   explicit BackupFixture(size_t node_count = 3, int replication_factor = 3,
-                         uint32_t storage_memory_percent = 50);
+                         uint32_t storage_memory_percent = 50, uint32_t core_count = 1);
   void SetUp() override;
 
   Result<ByteBuffer> send_query(std::string_view text,

@@ -9,8 +9,9 @@ namespace widecore::server {
 // The location is a real directory, which the simulated transfer threads use.
 class ClusterBackupTest : public BackupFixture {
  protected:
-  explicit ClusterBackupTest(size_t node_count = 3, int replication_factor = 3)
-      : BackupFixture(node_count, replication_factor) {
+  explicit ClusterBackupTest(size_t node_count = 3, int replication_factor = 3,
+                             uint32_t core_count = 1)
+      : BackupFixture(node_count, replication_factor, /*storage_memory_percent=*/50, core_count) {
     std::string path = std::filesystem::temp_directory_path() / "widecore-backup-XXXXXX";
     directory_ = mkdtemp(path.data());
   }

@@ -1,12 +1,19 @@
 #include <fmt/format.h>
 
+#include "cluster/cluster_service.h"
+#include "cql/execution/batch_log.h"
+#include "cql/query_processor.h"
+#include "model/partition_writer.h"
+#include "runtime/unix_time.h"
 #include "simulation/backup/cluster_backup_fixture.h"
 
 namespace widecore::server {
 namespace {
 
+using testing::ContainsRegex;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 using testing::SizeIs;
 
 // Each batch writes one key to ks.debits, and another partition of ks.credits. A backup reads ks.t
@@ -143,6 +150,70 @@ TEST_F(WholeBatchTest, ErasureWaitsForTheRetainedBatches) {
   EXPECT_THAT(get_command_error(0, "erase-deleted-data"), HasSubstr("retains batches"));
   ASSERT_OK(run_command(2, "backup-create", get_create_arguments()));
   EXPECT_OK(run_command(0, "erase-deleted-data"));
+}
+
+TEST_F(WholeBatchTest, StatusNamesAHoldUntilItsRelease) {
+  const auto get_status_text = [&] {
+    return make_status_command().format_result(run_command(3, "status").value());
+  };
+  interrupt_backup_at_its_start();
+  EXPECT_THAT(get_status_text(), Not(HasSubstr("Backup holds")));  // No batch log exists.
+  send_batches(1);
+  const uint64_t hold_id = get_metadata().get_schema().backup_holds.begin()->first;
+  EXPECT_THAT(get_status_text(),
+              ContainsRegex(fmt::format("purging and erase-deleted-data wait for these: {:016x} "
+                                        "ends when its cluster backup is complete, or expires in "
+                                        "71[0-9][0-9] s",
+                                        hold_id)));
+  ASSERT_OK(run_command(2, "backup-create", get_create_arguments()));
+  simulation_.run_for(1s);
+  EXPECT_THAT(get_status_text(), Not(HasSubstr("Backup holds")));
+}
+
+// The test performs the steps of the coordinator, and omits the mutations. So the restored tables
+// have them only if the backup has read the batch's record.
+TEST_F(WholeBatchTest, CoordinatorWhoseSchemaPredatesTheHoldRetainsItsBatch) {
+  send_batches(1);
+  size_t coordinator = 4;
+  for (const Json& node : Json(run_command(0, "status")->at("nodes"))) {
+    if (node.at("metadata_role") == "leader" &&
+        node.at("address") == format_ip_address(cluster_.get_machine(4).get_address())) {
+      coordinator = 3;
+    }
+  }
+  SimulatedMachine& machine = cluster_.get_machine(coordinator);
+  cql::BatchLog& batch_log = cluster_.get_first_core(coordinator).query_processor->get_batch_log();
+  const auto record = simulation_.run_task(machine, [&]() -> Task<Result<cql::BatchLog::Record>> {
+    const auto metadata = cluster_.get_first_core(coordinator).cluster->get_metadata();
+    const auto table = metadata->get_schema().find_table("ks", "debits");
+    const auto replica_map = metadata->find_replica_map("ks");
+    const Bytes key("\0\0\0\1", 4);
+    ByteBuffer deletion;
+    append_header(deletion, {.tombstone = {get_wall_microseconds(), get_wall_seconds()}});
+    const cql::TableMutation mutation{
+        table.get(), replica_map.get(), {{table->table_id, compute_token(key), key}, deletion}};
+    co_return co_await batch_log.store_batch({&mutation, 1},
+                                             {.consistency = ConsistencyLevel::quorum,
+                                              .deadline = get_monotonic_time() + 2s,
+                                              .creation_time = get_wall_seconds()});
+  });
+  ASSERT_OK(record);
+
+  cluster_.isolate_node(coordinator);
+  start_command(1, "backup-create", get_create_arguments());
+  // The backup writes its plan only after the barrier of its hold.
+  ASSERT_TRUE(simulation_.run_until([&] { return !list_objects("/id").empty(); }, 4s));
+  ASSERT_THAT(get_metadata(0).get_schema().backup_holds, SizeIs(1));
+  ASSERT_OK(simulation_.run_task(machine, [&]() -> Task<Result<>> {
+    EXPECT_THAT(get_metadata(coordinator).get_schema().backup_holds, IsEmpty());
+    cluster_.end_isolations();
+    co_return co_await batch_log.delete_record(*record);
+  }));
+  ASSERT_FALSE(result_);
+  ASSERT_OK(wait_for_result());
+  ASSERT_THAT(select_numbers("debits"), SizeIs(1)) << "a replay has applied the batch";
+  restore_backup();
+  EXPECT_THAT(select_numbers("debits"), IsEmpty());
 }
 
 TEST_F(WholeBatchTest, ConsecutiveSnapshotsUnderLoadHaveNoPartialBatch) {
