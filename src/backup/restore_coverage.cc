@@ -145,15 +145,20 @@ bool have_keys_moved_between(const std::map<NodeId, Contribution>& restored) {
          std::ranges::any_of(restored, have_legacy_keys_moved, get_stage);
 }
 
+// Each snapshot must have saved the batches that were retained for any other.
 bool may_have_partial_batches(const std::map<NodeId, Contribution>& restored) {
-  std::set<uint64_t> holds;
+  uint64_t max_oldest_hold = 0;
+  uint64_t min_newest_hold = SnapshotOrigin::kMissingHold - 1;
   bool has_batches = false;
   for (const auto& [node_id, contribution] : restored) {
     const SnapshotOrigin& origin = *contribution.origin;
-    if (origin.hold_change_count != 0) holds.insert(origin.hold_change_count);
+    if (origin.hold_change_count != 0) {
+      max_oldest_hold = std::max(max_oldest_hold, origin.hold_change_count);
+      min_newest_hold = std::min(min_newest_hold, origin.newest_hold_change_count);
+    }
     has_batches |= origin.batch_keyspaces.contains(contribution.table->source_keyspace);
   }
-  return has_batches && (holds.size() > 1 || holds.contains(SnapshotOrigin::kMissingHold));
+  return has_batches && max_oldest_hold > min_newest_hold;
 }
 
 // Whether `snapshot` may lack a tombstone of `span` that is dated `time` or later. Before

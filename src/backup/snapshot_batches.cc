@@ -19,9 +19,15 @@ const Schema& get_schema(const BackupContext& context) {
   return context.get_services().cluster.get_metadata()->get_schema();
 }
 
+struct HoldChoice {
+  uint64_t hold_id = 0;
+  // Of the preceding round, if other snapshots of the same backup may have used that.
+  std::optional<uint64_t> previous_hold_id;
+};
+
 // The holds of a name are numbered in rounds. Frequent snapshots would otherwise renew one hold for
 // ever. A backup that is repeated after a failure on some nodes stays in one round.
-uint64_t choose_hold_id(BackupContext& context, std::string_view name) {
+HoldChoice choose_holds(BackupContext& context, std::string_view name) {
   const BackupHolds& holds = get_schema(context).backup_holds;
   std::erase_if(context.snapshot_counts, [&](const auto& entry) {
     return find_oldest_hold_change_count(holds).value_or(UINT64_MAX) > entry.first;
@@ -35,7 +41,15 @@ uint64_t choose_hold_id(BackupContext& context, std::string_view name) {
     newest_round = round;
   }
   const bool is_used_up = context.snapshot_counts[newest_change_count] >= kMaxSnapshotsPerHold;
-  return compute_hash(name, (newest_round + (is_used_up ? 1 : 0)) % kRoundCount);
+  const uint64_t round = newest_round + (is_used_up ? 1 : 0);
+  HoldChoice choice{compute_hash(name, round % kRoundCount)};
+  // The counts of the nodes differ, so a round can end between two snapshots of one backup.
+  const uint64_t previous_id = compute_hash(name, (round + kRoundCount - 1) % kRoundCount);
+  if (holds.contains(previous_id) &&
+      (is_used_up || context.snapshot_counts[newest_change_count] == 0)) {
+    choice.previous_hold_id = previous_id;
+  }
+  return choice;
 }
 
 }  // namespace
@@ -47,29 +61,53 @@ SnapshotBatches::SnapshotBatches(BackupContext& context, Snapshot& snapshot, std
       origin_(*snapshot.manifest.origin),
       is_optional_(is_optional),
       keyspaces_(list_keyspaces_with_tables(snapshot.manifest.schema)),
-      hold_id_(choose_hold_id(context, name)),
-      hold_(context, hold_id_, kHoldLifetime, keyspaces_) {}
+      name_(name) {}
+
+Task<Result<>> SnapshotBatches::acquire_holds(std::string name) {
+  const HoldChoice choice = choose_holds(context_, name);
+  BackupHoldKeeper hold(context_, choice.hold_id, kHoldLifetime, keyspaces_);
+  CO_RETURN_IF_ERROR(co_await hold.acquire_hold());
+  holds_.push_back(std::move(hold));
+  if (!choice.previous_hold_id) co_return Result<>();
+  BackupHoldKeeper previous_hold(context_, *choice.previous_hold_id, kHoldLifetime, keyspaces_);
+  const Result<> status = co_await previous_hold.renew_hold();
+  if (status) holds_.push_back(std::move(previous_hold));
+  co_return status || status.error().code == ErrorCode::conflict ? Result<>() : status;
+}
+
+Task<Result<>> SnapshotBatches::confirm_holds() {
+  for (BackupHoldKeeper& hold : holds_) CO_RETURN_IF_ERROR(co_await hold.confirm_hold());
+  co_return Result<>();
+}
 
 Task<Result<>> SnapshotBatches::write_files(Task<Result<>> write_data_files,
                                             ProgressCounter& progress) {
   if (!is_feature_enabled(get_schema(context_), Feature::backup_holds)) {
     co_return co_await std::move(write_data_files);
   }
-  if (const Result<> status = co_await hold_.acquire_hold(); !status) {
+  // All snapshots share the holds of the default name, since each node may use a name of its own.
+  // Those of an explicit name last however many other snapshots are taken during its backup.
+  Result<> status = co_await acquire_holds("");
+  if (status && !name_.empty()) status = co_await acquire_holds(name_);
+  if (!status) {
     CO_RETURN_IF_ERROR(record_status(status));
     CO_RETURN_IF_ERROR(co_await std::move(write_data_files));
     co_return record_status(status);
   }
-  origin_.hold_change_count = hold_.get_change_count();
-  co_return co_await hold_.run_with_renewals(
-      write_held_files(std::move(write_data_files), progress));
+  const auto [oldest, newest] =
+      std::ranges::minmax_element(holds_, {}, &BackupHoldKeeper::get_change_count);
+  origin_.hold_change_count = oldest->get_change_count();
+  origin_.newest_hold_change_count = newest->get_change_count();
+  Task<Result<>> write = write_held_files(std::move(write_data_files), progress);
+  for (BackupHoldKeeper& hold : holds_) write = hold.run_with_renewals(std::move(write));
+  co_return co_await std::move(write);
 }
 
 Task<Result<>> SnapshotBatches::write_held_files(Task<Result<>> write_data_files,
                                                  ProgressCounter& progress) {
   CO_RETURN_IF_ERROR(co_await std::move(write_data_files));
   CO_RETURN_IF_ERROR(record_status(co_await write_batch_files(progress)));
-  ++context_.snapshot_counts[hold_.get_change_count()];
+  for (const BackupHoldKeeper& hold : holds_) ++context_.snapshot_counts[hold.get_change_count()];
   co_return Result<>();
 }
 
@@ -89,9 +127,9 @@ Result<> SnapshotBatches::record_status(const Result<>& status) {
 }
 
 Task<Result<>> SnapshotBatches::write_batch_files(ProgressCounter& progress) {
-  CO_RETURN_IF_ERROR(co_await hold_.confirm_hold());
+  CO_RETURN_IF_ERROR(co_await confirm_holds());
   const HeldBatchScan scan{.log_keyspaces = list_log_keyspaces(get_schema(context_), keyspaces_),
-                           .hold_change_count = hold_.get_change_count(),
+                           .hold_change_count = origin_.hold_change_count,
                            .part_count = get_core_count()};
   if (scan.log_keyspaces.empty()) co_return Result<>();
   std::vector<uint64_t> sizes;
@@ -102,7 +140,7 @@ Task<Result<>> SnapshotBatches::write_batch_files(ProgressCounter& progress) {
     sizes.push_back(file->size);
     min_creation_time = std::min(min_creation_time, file->min_creation_time);
   }
-  CO_RETURN_IF_ERROR(co_await hold_.confirm_hold());
+  CO_RETURN_IF_ERROR(co_await confirm_holds());
   snapshot_.manifest.batch_file_sizes = std::move(sizes);
   // The snapshot may have a batch without a later deletion of its rows in another node's ranges.
   const auto batch_time = static_cast<WallSeconds>(

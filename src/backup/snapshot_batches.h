@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "backup/backup_hold.h"
 #include "backup/progress_counter.h"
 #include "backup/snapshot_format.h"
@@ -16,7 +18,7 @@ class SnapshotBatches {
   SnapshotBatches(BackupContext& context, Snapshot& snapshot, std::string_view name,
                   bool is_optional);
 
-  // Acquires the hold, awaits `write_data_files`, and then writes the batch files.
+  // Acquires the holds, awaits `write_data_files`, and then writes the batch files.
   // Errors: those of `write_data_files`, of BackupHoldKeeper and of scan_held_batches().
   Task<Result<>> write_files(Task<Result<>> write_data_files, ProgressCounter& progress);
 
@@ -26,6 +28,9 @@ class SnapshotBatches {
     WallSeconds min_creation_time = UINT32_MAX;  // Of its batches.
   };
 
+  // Adds the holds of the snapshots of `name` to `holds_`.
+  Task<Result<>> acquire_holds(std::string name);
+  Task<Result<>> confirm_holds();
   Task<Result<>> write_held_files(Task<Result<>> write_data_files, ProgressCounter& progress);
   Task<Result<>> write_batch_files(ProgressCounter& progress);
   Task<Result<BatchFile>> write_core_file(HeldBatchScan scan, ProgressCounter& progress) const;
@@ -37,8 +42,8 @@ class SnapshotBatches {
   SnapshotOrigin& origin_;
   const bool is_optional_;
   const std::set<std::string> keyspaces_;
-  const uint64_t hold_id_;
-  BackupHoldKeeper hold_;
+  const std::string name_;
+  std::deque<BackupHoldKeeper> holds_;  // Those that are acquired.
 };
 
 }  // namespace widecore::backup

@@ -47,13 +47,16 @@ struct SnapshotOrigin {
   // Set while the other replicas have not checked the node's disk for a rollback, so that
   // `lost_spans` and `is_intact` are not final. From manifest version 6 on.
   bool is_pending = false;
-  // From version 7 on: the BackupHold::change_count of its hold, or 0 if its release has no holds.
+  // From version 7 on: the BackupHold::change_count of its oldest hold, from which on it has the
+  // retained batches, or 0 if its release has no holds.
   static constexpr uint64_t kMissingHold = UINT64_MAX;
   uint64_t hold_change_count = 0;
   std::set<std::string> batch_keyspaces{};  // Those that have had a logged batch.
+  // That of its newest hold, from which on the batches that it may lack are retained.
+  uint64_t newest_hold_change_count = 0;
   WIDECORE_FIELDS(name, cluster_id, node_id, start_microseconds, is_intact, node_addresses,
                   placements, lost_spans, gc_grace_seconds, is_pending, hold_change_count,
-                  batch_keyspaces)
+                  batch_keyspaces, newest_hold_change_count)
 
   uint64_t compute_snapshot_id() const;
   // Whether the node's rows of `token` belong in no backup: it was no replica, so it did not get

@@ -27,6 +27,26 @@ Result<std::set<std::string>> parse_table_names(const std::string& text,
   return std::set(names.begin(), names.end());
 }
 
+// A later batch through an alias is saved only for the tables that the alias then writes.
+Result<> check_aliases_write_saved_tables(const KeyspaceSchema& current_keyspace,
+                                          const KeyspaceSchema& saved_keyspace,
+                                          std::string_view operation) {
+  if (!current_keyspace.tables.contains(kBatchLogTableName)) return {};
+  for (const auto& [name, alias] : saved_keyspace.aliases) {
+    const auto current = current_keyspace.aliases.find(name);
+    const std::string& read_table = alias->target_tables.front();
+    if (current == current_keyspace.aliases.end() ||
+        std::ranges::count(current->second->target_tables, read_table) != 0) {
+      continue;
+    }
+    return make_error(ErrorCode::conflict,
+                      "alias {} stopped writing table {} during {}, which may therefore have only "
+                      "parts of logged batches",
+                      format_table_name(*alias), read_table, operation);
+  }
+  return {};
+}
+
 }  // namespace
 
 TableList list_tables(const Schema& schema) {
@@ -131,7 +151,10 @@ Result<> update_saved_columns(const Schema& current_schema, Schema& selected_sch
       updated_table.next_column_id = current_table.next_column_id;
       table = std::make_shared<TableSchema>(std::move(updated_table));
     }
-    if (current_keyspace != nullptr) copy.user_types = current_keyspace->user_types;
+    if (current_keyspace != nullptr) {
+      RETURN_IF_ERROR(check_aliases_write_saved_tables(*current_keyspace, copy, operation));
+      copy.user_types = current_keyspace->user_types;
+    }
     keyspace = std::make_shared<KeyspaceSchema>(std::move(copy));
   }
   return {};

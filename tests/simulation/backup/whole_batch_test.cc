@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/cluster_service.h"
 #include "cql/execution/batch_log.h"
@@ -284,6 +285,65 @@ TEST_F(WholeBatchTest, SnapshotHasAColumnThatIsAddedDuringIt) {
   EXPECT_THAT(get_command_error(1, "restore",
                                 {{"name", "monday"}, {"table", "ks.t"}, {"into", "ks.narrow"}}),
               HasSubstr("column w"));
+}
+
+TEST_F(WholeBatchTest, SnapshotsWithANameForEachNodeHaveNoPartialBatch) {
+  send_batches(10);
+  for (const size_t node : cluster_.list_active_nodes()) {
+    ASSERT_OK(run_command(node, "snapshot", {{"name", fmt::format("monday-{}", node)}}));
+    send_batches(10);
+  }
+  truncate_tables();
+  for (const size_t node : cluster_.list_active_nodes()) {
+    ASSERT_OK(run_command(node, "restore", {{"name", fmt::format("monday-{}", node)}}));
+  }
+  EXPECT_OK(run_command(0, "check-restore"));
+  expect_whole_batches(20);
+}
+
+TEST_F(WholeBatchTest, RoundOfHoldsMayEndBetweenTheSnapshotsOfABackup) {
+  send_batches(10);
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_OK(run_command(2, "snapshot", {{"name", "monday"}, {"table", "ks.debits"}}));
+    ASSERT_OK(run_command(2, "delete-snapshot", {{"name", "monday"}}));
+  }
+  for (const size_t node : cluster_.list_active_nodes()) {
+    ASSERT_OK(run_command(node, "snapshot", {{"name", "monday"}}));
+    send_batches(10);
+  }
+  truncate_tables();
+  run_on_all_nodes("restore", {{"name", "monday"}});
+  EXPECT_OK(run_command(0, "check-restore"));
+  expect_whole_batches(20);
+}
+
+TEST_F(WholeBatchTest, BackupFailsIfAnAliasStopsWritingItsSavedTable) {
+  create_batch_table("next_credits");
+  execute_queries({"CREATE ALIAS ks.live FOR credits ALSO WRITE next_credits"});
+  send_batches(1);
+  interrupt_backup_at_its_start();
+  execute_queries({"ALTER ALIAS ks.live FOR next_credits ALSO WRITE credits",
+                   "ALTER ALIAS ks.live FOR next_credits"});
+  EXPECT_THAT(get_command_error(2, "backup-create", get_create_arguments()),
+              HasSubstr("alias ks.live stopped writing table credits"));
+  EXPECT_OK(run_command(2, "backup-create", get_create_arguments()));
+}
+
+// It fails once the bug is fixed. See docs/known-issues.md.
+TEST_F(WholeBatchTest, KnownIssueSnapshotHasADeletedValueOfARetainedBatch) {
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "monday"}}));
+  std::string batch = "BEGIN BATCH ";
+  for (int key = 0; key < 20; ++key) {
+    batch += fmt::format("INSERT INTO ks.t (k, v) VALUES ({}, 'erased-value'); ", key);
+  }
+  ASSERT_OK(send_query(batch + "APPLY BATCH"));
+  for (int key = 0; key < 20; ++key) {
+    ASSERT_OK(send_query(fmt::format("DELETE FROM ks.t WHERE k = {}", key)));
+  }
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "tuesday"}}));
+  const std::string content =
+      cluster_.get_machine(0).get_disk().read_file("/data/snapshots/tuesday/core0.batches").value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(content.contains("erased-value")), "erased-value");
 }
 
 }  // namespace
