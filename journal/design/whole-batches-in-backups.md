@@ -25,7 +25,7 @@ mutations of those records after its last scan. The [internals](../../docs/inter
 | Copies under random keys, with a TTL | The length of a backup is unknown. In the bucket, ordered by change count, one range tombstone removes them. |
 | Hold purging through the grace period of the selected tables | Every replica would need the hold before any purged, and horizons are compared across nodes. Limiting the settled time needs no state on disk, but delays all tables. |
 | Stop purging while any hold exists | Snapshots every 5 minutes would stop it for ever. Each round's leader therefore remembers its settled times by change count, and uses the last one before the oldest hold. |
-| A new hold for the second snapshot of a name on a node | After a failure on one node, the repetition on all nodes used two holds, so `check-restore` refused it. The fourth starts a new one. |
+| A new hold for the second snapshot of a name on a node | After a failure on one node, the repetition on all nodes used two holds, so `check-restore` refused it. The third starts a new one, and [keeps the previous one](../bugs/backup/snapshots-with-different-holds.md). |
 | Each node saves the retained rows that it replicates | It would have to wait for the last snapshot of all nodes. So each reads all records, and keeps those that write its ranges. |
 
 **A wrong first attempt.** The read of the record to be copied used the row's position as a range boundary, which selects
@@ -43,7 +43,7 @@ the storing of a record and its deletion, while the hold passes its barrier.
 - Under a hold, it also needs one quorum read and one quorum write, and its record stays on disk.
 - In a cluster with a batch log, a hold delays purging and erasure. A failed backup's lasts for up to two hours.
 - The batch logs need a quorum in each datacenter, so both replicas of a datacenter that has two.
-- Each node's snapshot reads all retained records of the cluster.
+- Each node's snapshot reads all retained records of its keyspaces.
 - A saved mutation is restored apart from its partition, which is a [partly open bug](../bugs/backup/batch-restored-apart-from-partition.md).
 
 ## Measurements

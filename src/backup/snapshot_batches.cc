@@ -11,7 +11,7 @@ namespace {
 
 // No command knows that it is the last of its backup, so the hold always expires.
 constexpr Duration kHoldLifetime = 10min;
-constexpr uint32_t kMaxSnapshotsPerHold = 3;  // Of one node.
+constexpr uint32_t kMaxSnapshotsPerHold = 2;  // Of one node, before the next round.
 constexpr uint64_t kRoundCount = 256;
 constexpr size_t kRecordBytes = 128_KiB;
 

@@ -34,21 +34,12 @@ std::optional<uint64_t> find_oldest_hold_change_count(const BackupHolds& holds) 
   return change_count;
 }
 
-// A batch creates the logs of all its keyspaces. Its replay may begin with only its first row,
-// which is in the most replicated of them.
+// The coordinator of a batch, and its replay, write a keyspace only once its log has the record.
 std::vector<std::shared_ptr<const TableSchema>> list_batch_logs_of_keyspaces(
     const Schema& schema, const std::set<std::string>& keyspaces) {
-  uint32_t min_factor = UINT32_MAX;
-  for (const std::string& name : keyspaces) {
-    if (schema.find_table(name, kBatchLogTableName) == nullptr) continue;
-    min_factor = std::min(min_factor, schema.find_keyspace(name)->replication.get_total_factor());
-  }
   std::vector<std::shared_ptr<const TableSchema>> logs;
-  for (const auto& [name, keyspace] : schema.keyspaces) {
-    auto log = schema.find_table(name, kBatchLogTableName);
-    if (log != nullptr && keyspace->replication.get_total_factor() >= min_factor) {
-      logs.push_back(std::move(log));
-    }
+  for (const std::string& name : keyspaces) {
+    if (auto log = schema.find_table(name, kBatchLogTableName)) logs.push_back(std::move(log));
   }
   return logs;
 }

@@ -8,9 +8,21 @@ from pathlib import Path
 
 import pytest
 
-from harness.backups import get_backup_error, run_backup_command
+from harness.backups import (
+    get_backup_error,
+    list_arguments,
+    run_backup_command,
+    start_backup_command,
+)
 from harness.certificates import write_secret
-from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows, wait_until
+from harness.cluster import (
+    ClusterOptions,
+    LocalCluster,
+    create_keyspace,
+    run_widecore,
+    select_rows,
+    wait_until,
+)
 from harness.load import create_records_table, find_wrong_keys, write_records
 from harness.releases import run_release_cluster
 from harness.s3_mock import LOCATION, S3Mock, S3Request, run_s3_mock
@@ -141,6 +153,28 @@ def test_large_partition_outlasts_a_slow_transfer(
     assert select_rows(session, "SELECT count(*) FROM t") == [(150,)]
 
 
+def test_stalled_location_does_not_delay_the_exit(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    [node] = start_cluster(ClusterOptions(1, 1)).nodes
+    # Opening a FIFO blocks until it has a writer.
+    (tmp_path / "monday").mkdir()
+    os.mkfifo(tmp_path / "monday/manifest")
+
+    def is_transfer_blocked() -> bool:
+        threads = Path(f"/proc/{node.get_pid()}/task").iterdir()
+        [thread] = [path for path in threads if (path / "comm").read_text() == "transfers-0\n"]
+        return (thread / "wchan").read_text() in ("wait_for_partner", "fifo_open")
+
+    with start_backup_command(node, "create", f"file://{tmp_path}", "--name=monday") as process:
+        try:
+            wait_until(is_transfer_blocked, "the node opens the manifest")
+            node.send_signal(signal.SIGTERM)
+            wait_until(lambda: not node.is_running(), "the node has exited")
+        finally:
+            process.kill()
+
+
 def test_stalled_directory_fails_the_command_and_delays_no_exit(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
@@ -202,6 +236,29 @@ def test_backup_omits_no_datacenter_unless_asked_to(
         "the nodes have a metadata leader",
     )
     assert run_backup_command(node, "create", LOCATION, *flags)["partition_count"] == 1
+
+
+def test_batch_log_of_another_keyspace_does_not_prevent_a_backup(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(ClusterOptions(5, 1, datacenter_count=2))
+    node = cluster.nodes[0]
+    session = cluster.open_session(node)
+    for keyspace, factors in (("ks", ""), ("other", ", 'datacenter2': 2")):
+        session.execute(
+            f"CREATE KEYSPACE {keyspace} WITH replication = "
+            f"{{'class': 'NetworkTopologyStrategy', 'datacenter1': 3{factors}}}"
+        )
+        session.execute(f"CREATE TABLE {keyspace}.t (k int PRIMARY KEY)")
+        insert = f"INSERT INTO {keyspace}.t (k) VALUES"
+        session.execute(f"BEGIN BATCH {insert} (1); {insert} (2); APPLY BATCH")
+    cluster.nodes[1].kill_process()
+    location = f"file://{tmp_path}/backups"
+    arguments = list_arguments(node, "create", location, "--keyspace=ks", "--name=monday")
+    # The killed node may have been the metadata leader.
+    wait_until(lambda: run_widecore(*arguments, check=False).returncode == 0, "a backup succeeds")
+    assert run_backup_command(node, "verify", location)["partition_count"] >= 2
+    node.run_admin_command("snapshot", "--keyspace=ks")
 
 
 def test_backup_of_release_0_4_0_is_restored(start_cluster: StartCluster, tmp_path: Path) -> None:

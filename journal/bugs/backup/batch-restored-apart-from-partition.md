@@ -4,7 +4,7 @@
 change. No release has it. It is partly open.
 
 **Symptom.** During a restore, or after a failed one, a read returned only the rows that a logged batch had added to a
-partition. Those can include a row whose later deletion is in the saved partition. A finished restore was right.
+partition. Those can include a row whose later deletion is in the saved partition.
 
 **Cause.** The saved mutations are separate writes. A cluster restore ran their segments beside those of the ring. In a
 snapshot's restore, each core wrote its batch file as soon as it had read its own data file.
@@ -14,7 +14,7 @@ the slowest job or core.
 
 **Tests.** `RestoredBatchTest.Failed*RestoreWritesNoBatchWithoutItsPartition`.
 
-**Still open.** `RestoredBatchTest.KnownIssue*` show the first two cases.
+**Still open.** `RestoredBatchTest.KnownIssue*Before*` show the first two cases.
 
 | A read sees | What a fix needs |
 |---|---|

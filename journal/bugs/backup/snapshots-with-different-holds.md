@@ -13,7 +13,7 @@ keeps the previous round's hold. It saves the batches from its oldest hold on, a
 **Rejected.** A scan from the oldest hold of the cluster: nothing renews that, or else it never ends. One series of holds
 alone: frequent snapshots would end its rounds during a long backup of another name.
 
-**Cost.** A named snapshot commits two schema changes, and the first of a round up to four. It can have the batches since an
+**Cost.** A hold still serves three sets, since a round now has two. So snapshots every 4 minutes delay purging by up to 18. A named snapshot commits two schema changes, and the first of a round up to four. It can have the batches since an
 unrelated snapshot, which widens [deleted values in snapshots](deleted-value-in-batch-file.md).
 
 **Tests.** `WholeBatchTest.SnapshotsWithANameForEachNode*` and `WholeBatchTest.RoundOfHoldsMayEnd*`.

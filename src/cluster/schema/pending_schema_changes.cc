@@ -175,8 +175,13 @@ void PendingSchemaChanges::record_changes(const MetadataVersion& old_version,
           find_change(*old_version.schema, *old_table, new_schema,
                       new_schema.find_table(keyspace_name, table_name).get());
       if (!added) continue;
-      if (placements.empty()) placements = list_placements(old_version, *old_keyspace);
-      added->placements = placements;
+      if (table_name == kBatchLogTableName && new_schema.find_table(keyspace_name, table_name)) {
+        // The deletion of a record confirms a BackupHold with that record's replicas.
+        add_keyspace_placements(*added, *old_version.topology, *old_keyspace);
+      } else {
+        if (placements.empty()) placements = list_placements(old_version, *old_keyspace);
+        added->placements = placements;
+      }
       merge_change(by_keyspace[keyspace_name][table_name], *added);
     }
     // The replicas check the tables of an alias, but a later statement finds the change by the

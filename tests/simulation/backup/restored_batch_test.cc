@@ -42,14 +42,16 @@ class RestoredBatchTest : public ClusterBackupTest {
     run_on_all_nodes("snapshot", {{"name", "monday"}});
     execute_queries({"TRUNCATE ks.p"});
   }
-  // The batches follow the read of a segment of ks.p, which the resumption reuses.
-  void create_backup() {
+  // Leaves an incomplete backup with a segment of ks.p, which the resumption reuses.
+  void interrupt_backup() {
     start_command(1, "backup-create", add_location());
     while (list_objects("/index").empty() && !result_) simulation_.run_for(100us);
     cluster_.get_machine(1).kill_process();
     ASSERT_FALSE(wait_for_result());
     start_node(1);
     simulation_.run_for(10s);
+  }
+  void complete_backup_after_batches() {
     send_batches();
     ASSERT_OK(run_command(2, "backup-create", add_location()));
     execute_queries({"TRUNCATE ks.p"});
@@ -78,7 +80,8 @@ class RestoredBatchTest : public ClusterBackupTest {
 };
 
 TEST_F(RestoredBatchTest, FailedBackupRestoreWritesNoBatchWithoutItsPartition) {
-  create_backup();
+  interrupt_backup();
+  complete_backup_after_batches();
   delete_data_objects(/*is_ring_segment=*/true);
   EXPECT_THAT(get_backup_restore_error(), HasSubstr("is missing"));
   EXPECT_THAT(list_keys_with_only_row(1), IsEmpty());
@@ -95,7 +98,7 @@ TEST_F(RestoredBatchTest, FailedSnapshotRestoreWritesNoBatchWithoutItsPartition)
   EXPECT_THAT(list_keys_with_only_row(1), IsEmpty());
 }
 
-// The two tests below fail once their bugs are fixed. See docs/known-issues.md.
+// The tests below fail once their bugs are fixed. See docs/known-issues.md.
 TEST_F(RestoredBatchTest, KnownIssueSnapshotWritesABatchBeforeThePartitionOfAnotherNode) {
   take_snapshots();
   ASSERT_OK(run_command(0, "restore", {{"name", "monday"}}));
@@ -106,11 +109,24 @@ TEST_F(RestoredBatchTest, KnownIssueSnapshotWritesABatchBeforeThePartitionOfAnot
 }
 
 TEST_F(RestoredBatchTest, KnownIssuePartitionIsVisibleBeforeItsLaterBatches) {
-  create_backup();
+  interrupt_backup();
+  complete_backup_after_batches();
   delete_data_objects(/*is_ring_segment=*/false);
   EXPECT_THAT(get_backup_restore_error(), HasSubstr("is missing"));
   const std::vector<int> keys = list_keys_with_only_row(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(keys, IsEmpty()), "is empty");
+}
+
+TEST_F(RestoredBatchTest, KnownIssueBackupHasABatchWithoutTheDeletionThatPrecededIt) {
+  interrupt_backup();
+  for (int key = 0; key < kPartitionCount; ++key) {
+    ASSERT_OK(send_query(fmt::format("DELETE FROM ks.p WHERE k = {}", key)));
+  }
+  complete_backup_after_batches();
+  ASSERT_EQ(get_backup_restore_error(), "");
+  // No partition has ever had both rows.
+  const size_t row_count = select_rows("SELECT JSON c FROM ks.p").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(row_count, size_t{kPartitionCount}), "row_count");
 }
 
 }  // namespace

@@ -271,6 +271,16 @@ TEST_F(WholeBatchTest, FrequentSnapshotsDoNotStopPurging) {
   EXPECT_LT(cluster_.read_metric(0, "widecore_purge_horizon_age_seconds"), 14 * 60);
 }
 
+// A hold serves three sets of snapshots, and lasts for up to 10 minutes after the last.
+TEST_F(WholeBatchTest, SnapshotsEveryFourMinutesDelayPurgingByAtMost18Minutes) {
+  send_batches(1);
+  for (int minute = 0; minute < 32; ++minute) {
+    if (minute % 4 == 0) run_on_all_nodes("snapshot", {{"table", "ks.debits"}});
+    simulation_.run_for(1min);
+    EXPECT_LT(cluster_.read_metric(0, "widecore_purge_horizon_age_seconds"), 19 * 60) << minute;
+  }
+}
+
 TEST_F(WholeBatchTest, SnapshotHasAColumnThatIsAddedDuringIt) {
   // The node waits for the deliveries of a replica that does not answer.
   cluster_.get_machine(4).pause_process();
@@ -303,7 +313,7 @@ TEST_F(WholeBatchTest, SnapshotsWithANameForEachNodeHaveNoPartialBatch) {
 
 TEST_F(WholeBatchTest, RoundOfHoldsMayEndBetweenTheSnapshotsOfABackup) {
   send_batches(10);
-  for (int index = 0; index < 3; ++index) {
+  for (int index = 0; index < 2; ++index) {
     ASSERT_OK(run_command(2, "snapshot", {{"name", "monday"}, {"table", "ks.debits"}}));
     ASSERT_OK(run_command(2, "delete-snapshot", {{"name", "monday"}}));
   }
