@@ -45,6 +45,7 @@ from harness.migration import (
     list_table_options,
     run_interrupted_migration,
 )
+from harness.queries import SHORT_PURGE_MARGIN_S
 from harness.rewriting_proxy import run_rewriting_proxy
 
 pytestmark = requires_cassandra
@@ -424,7 +425,7 @@ def test_purge_hold_protects_the_deletions_after_the_snapshots(
     password = secrets.token_hex(8)
     password_file = write_secret(migration.directory / "password", password)
     settings = {
-        "purge_margin_s": 1,
+        "purge_margin_s": SHORT_PURGE_MARGIN_S,
         "superuser_password_file": password_file,
         "cluster_secret_file": write_secret(migration.directory / "secret", secrets.token_hex(16)),
     }

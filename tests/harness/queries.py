@@ -12,6 +12,9 @@ from harness.frames import Frame, Opcode, RawConnection, encode_string, make_que
 IGNORE_MSB = 20
 # With these settings, a loaded machine fails no request of a test's set-up.
 LONG_TIMEOUTS = {"read_timeout_ms": 30_000, "write_timeout_ms": 30_000, "max_queue_delay_ms": 0}
+# Replicas refuse a write that was delayed by more than purge_margin_s. This value exceeds the
+# default write_timeout_ms, so that it fails no write that would have succeeded otherwise.
+SHORT_PURGE_MARGIN_S = 3
 
 
 @contextmanager

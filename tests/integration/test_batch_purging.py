@@ -13,6 +13,7 @@ from harness.cluster import (
     select_rows,
     wait_until,
 )
+from harness.queries import SHORT_PURGE_MARGIN_S
 
 PARTITION_COUNT = 40
 BATCH_COUNT = 30
@@ -26,7 +27,7 @@ def format_batch(batch_id: int) -> str:
 def test_timed_out_batches_complete_after_an_outage_and_a_repair(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
-    settings = {"purge_margin_s": 1, "repair_interval_s": 2}
+    settings = {"purge_margin_s": SHORT_PURGE_MARGIN_S, "repair_interval_s": 2}
     cluster = start_cluster(ClusterOptions(node_count=5, cores_per_node=1, settings=settings))
     coordinator, stopped_nodes = cluster.nodes[0], cluster.nodes[3:]
     session = cluster.open_session(coordinator)
@@ -55,7 +56,7 @@ def test_timed_out_batches_complete_after_an_outage_and_a_repair(
         with suppress(Unavailable):
             session.execute(f"DELETE FROM t WHERE p = {key}")
             live_keys.remove(key)
-    time.sleep(5)  # More than twice purge_margin_s, for the rounds of the ranges that are up.
+    time.sleep(2 * SHORT_PURGE_MARGIN_S + 3)  # For the rounds of the ranges that are up.
 
     for node in stopped_nodes:
         cluster.start_node(node)

@@ -23,6 +23,7 @@ from harness.cluster import (
 from harness.formats import replace_checksummed_bytes
 from harness.frames import encode_bytes
 from harness.migration import check_interrupted_copy, execute_statements, list_table_options
+from harness.queries import SHORT_PURGE_MARGIN_S
 from harness.rewriting_proxy import run_rewriting_proxy
 
 
@@ -214,7 +215,7 @@ def test_copy_refuses_only_a_value_above_the_size_limit_of_the_target(
 def test_tombstones_of_copied_lists_raise_no_floor(
     start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
 ) -> None:
-    settings = {"purge_margin_s": 1}
+    settings = {"purge_margin_s": SHORT_PURGE_MARGIN_S}
     cluster = start_cluster(ClusterOptions(node_count=1, cores_per_node=1, settings=settings))
     [node], session = cluster.nodes, cluster.open_session()
     create_keyspace(session, "ks", replication_factor=1)

@@ -8,14 +8,19 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from cassandra import InvalidRequest
+from cassandra import InvalidRequest, WriteFailure, WriteTimeout
+from cassandra.cluster import Session
 from cassandra.concurrent import execute_concurrent_with_args
+from cassandra.query import PreparedStatement
 
 from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows, wait_until
+from harness.queries import SHORT_PURGE_MARGIN_S
 
 VALUE_BYTES = 4096
 ROWS_PER_SECOND = 250
 DURATION_S = 60
+# A larger purge_margin_s keeps more expired rows on disk.
+STEADY_LOAD_MARGIN_S = 1
 
 
 def measure_directory(directory: Path) -> int:
@@ -26,10 +31,22 @@ def measure_directory(directory: Path) -> int:
     return size
 
 
+def insert_rows(session: Session, insert: PreparedStatement, rows: list[tuple[int, bytes]]) -> None:
+    """Repeats the rows if a stall may have delayed them by over `STEADY_LOAD_MARGIN_S`."""
+    for remaining_count in reversed(range(3)):
+        start_time = time.monotonic()
+        try:
+            execute_concurrent_with_args(session, insert, rows)
+            return
+        except (WriteFailure, WriteTimeout):
+            if remaining_count == 0 or time.monotonic() - start_time < STEADY_LOAD_MARGIN_S:
+                raise
+
+
 def test_disk_use_levels_off_under_steady_ttl_load(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
-    settings = {"purge_margin_s": 1, "storage_memory_percent": 4}
+    settings = {"purge_margin_s": STEADY_LOAD_MARGIN_S, "storage_memory_percent": 4}
     cluster = start_cluster(ClusterOptions(cores_per_node=1, settings=settings))
     session = cluster.open_session()
     create_keyspace(session, "ks")
@@ -37,14 +54,15 @@ def test_disk_use_levels_off_under_steady_ttl_load(
         "CREATE TABLE events (key int PRIMARY KEY, value blob) "
         "WITH default_time_to_live = 2 AND gc_grace_seconds = 0"
     )
-    session.execute("INSERT INTO events (key, value) VALUES (-1, 0x01) USING TTL 0")
+    permanent_insert = session.prepare("INSERT INTO events (key, value) VALUES (?, ?) USING TTL 0")
+    insert_rows(session, permanent_insert, [(-1, b"\x01")])
     insert = session.prepare("INSERT INTO events (key, value) VALUES (?, ?)")
     keys = itertools.count()
     sizes = []
     for _ in range(DURATION_S):
         next_second = time.monotonic() + 1
         rows = [(next(keys), os.urandom(VALUE_BYTES)) for _ in range(ROWS_PER_SECOND)]
-        execute_concurrent_with_args(session, insert, rows)
+        insert_rows(session, insert, rows)
         sizes.append(max(measure_directory(node.directory / "data") for node in cluster.nodes))
         time.sleep(max(0, next_second - time.monotonic()))
 
@@ -57,7 +75,7 @@ def test_disk_use_levels_off_under_steady_ttl_load(
 def test_expired_values_leave_the_disk_within_the_grace_period(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
-    settings = {"purge_margin_s": 1, "slow_request_threshold_ms": 1}
+    settings = {"purge_margin_s": SHORT_PURGE_MARGIN_S, "slow_request_threshold_ms": 1}
     cluster = start_cluster(ClusterOptions(cores_per_node=1, settings=settings))
     session = cluster.open_session()
     create_keyspace(session, "ks")

@@ -20,6 +20,7 @@ from harness.cluster import (
     wait_for_transition,
     wait_until,
 )
+from harness.queries import SHORT_PURGE_MARGIN_S
 from harness.releases import run_release_cluster
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
@@ -204,7 +205,7 @@ def test_all_tokens_of_a_group_are_stored_on_the_replicas_of_its_first(
 
 
 def test_tombstones_at_group_tokens_are_purged(start_cluster: StartCluster) -> None:
-    settings = {"purge_margin_s": 1}
+    settings = {"purge_margin_s": SHORT_PURGE_MARGIN_S}
     cluster = start_cluster(ClusterOptions(node_count=6, cores_per_node=1, settings=settings))
     session = cluster.open_session()
     create_keyspace(session, "ks")

@@ -21,6 +21,7 @@ from harness.cluster import (
     wait_until,
 )
 from harness.load import create_records_table, find_wrong_keys, write_records
+from harness.queries import SHORT_PURGE_MARGIN_S
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
 SELECT_TOKENS = "SELECT token(key) FROM ks.records"
@@ -333,7 +334,7 @@ def test_incremental_snapshot_equals_a_full_one(start_cluster: StartCluster) -> 
 def test_incremental_snapshot_omits_rows_that_left_no_tombstone(
     start_cluster: StartCluster,
 ) -> None:
-    settings = {"purge_margin_s": 1, "repair_interval_s": 1}
+    settings = {"purge_margin_s": SHORT_PURGE_MARGIN_S, "repair_interval_s": 1}
     cluster = start_cluster(ClusterOptions(node_count=1, settings=settings))
     [node] = cluster.nodes
     session = create_records_table(cluster.open_session(), replication_factor=1)
