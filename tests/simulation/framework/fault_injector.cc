@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "simulation/framework/cancelled_replacement.h"
 #include "simulation/framework/clock_steps.h"
+#include "simulation/framework/exit_messages.h"
 #include "simulation/framework/long_outages.h"
 #include "simulation/framework/node_suspension.h"
 #include "simulation/framework/replica_divergence.h"
@@ -28,6 +29,12 @@ int get_max_count_per_seed(FaultKind kind) {
   return kind == table_change ? 6 : std::numeric_limits<int>::max();
 }
 
+// A node is refused if it has been removed, or if the node that it replaces still seems up.
+bool is_topology_refusal(std::string_view exit_message) {
+  return exit_message.contains("this node has been removed from the cluster") ||
+         exit_message.contains("the node to replace is up");
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload,
@@ -40,7 +47,9 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload,
       settings_(settings),
       simulation_(cluster.get_simulation()),
       random_(simulation_.get_random()),
-      table_changer_(*this, cluster, inserts, settings, events) {}
+      table_changer_(*this, cluster, inserts, settings, events) {
+  record_exit_messages();
+}
 
 Result<> FaultInjector::advance_round() {
   ++round_;
@@ -109,12 +118,16 @@ Result<> FaultInjector::restart_exited_nodes() {
       if (cluster_.is_verified(node)) superseded_nodes_.erase(node);
       continue;
     }
-    const bool is_superseded = superseded_nodes_.contains(node) && exit_status == EXIT_FAILURE;
+    const std::string message =
+        exit_status == EXIT_FAILURE ? get_exit_message(cluster_.get_machine(node)) : "";
+    const bool is_superseded =
+        superseded_nodes_.contains(node) && message.contains("another process has started as");
     if (is_superseded) superseded_nodes_.erase(node);
-    // A node is refused if it has been removed, or if the node that it replaces still seems up.
-    if (exit_status != 0 && !nodes_with_disk_errors_.contains(node) &&
-        !settings_.has_topology_changes() && !is_superseded) {
-      return make_error(ErrorCode::internal, "node{} exited with status {}", node, *exit_status);
+    const bool is_refused = settings_.has_topology_changes() && is_topology_refusal(message);
+    if (exit_status != 0 && !nodes_with_disk_errors_.contains(node) && !is_refused &&
+        !is_superseded) {
+      return make_error(ErrorCode::internal, "node{} exited with status {}: {}", node, *exit_status,
+                        message);
     }
     cluster_.start_node(node);
   }
