@@ -10,6 +10,10 @@ namespace {
 // The parameter is whether the client routes like a stock driver.
 class DiskOverloadTest : public LookupFixture, public testing::WithParamInterface<bool> {
  protected:
+  // The commit logs need this many once they batch. Their further writes and those of compaction
+  // add up to 25% to a sample, but yield under overload, so they are no part of the demand.
+  static constexpr double kLogWritesPerSecond = 500;
+
   DiskOverloadTest() : LookupFixture(1us, /*seed=*/1, /*memory_factor=*/5) {
     if (!GetParam()) return;
     options.prefers_one_replica = false;
@@ -23,17 +27,17 @@ class DiskOverloadTest : public LookupFixture, public testing::WithParamInterfac
     write_fraction = 0.01;
     run_period(200ms);
     device_ = share_device(1e6);
-    const double request_count = count_disk_requests();
+    const double read_count = count_lookup_disk_reads();
     healthy = run_period(500ms);
-    demand_per_second_ = (count_disk_requests() - request_count) / 0.5;
+    demand_per_second_ = (count_lookup_disk_reads() - read_count) / 0.5 + kLogWritesPerSecond;
     device_->operations_per_second = demand_per_second_ / 0.75;
     healthy = run_period(500ms);
   }
 
-  double count_disk_requests() {
+  double count_lookup_disk_reads() {
     double count = 0;
     for (size_t node = 0; node < kNodeCount; ++node) {
-      count += cluster.read_metric(node, "widecore_disk_requests_total");
+      count += cluster.read_metric(node, "widecore_disk_requests_total", {{"class", "read"}});
     }
     return count;
   }

@@ -44,14 +44,18 @@ void ReadQueue::adjust_depth() {
   if (read_count_ == 0) return;
   const Duration mean_latency = std::exchange(latency_sum_, {}) / std::exchange(read_count_, 0);
   const Duration target_latency = get_target_latency();
+  const bool had_min_depth = depth_ == kMinDepth;
   // The additive term gives a stable depth to cores whose targets differ.
   depth_ += 1;
   if (mean_latency > target_latency) {
     depth_ *= std::sqrt(to_seconds(target_latency) / to_seconds(mean_latency));
   }
   depth_ = std::clamp(depth_, kMinDepth, kMaxDepth);
-  // At the least depth, this core's reads are not the cause of the latency.
-  if (depth_ == kMinDepth) base_latency_ = mean_latency;
+  // After a whole period at the least depth, this core's reads are not the cause of the latency.
+  // Other cores or background work may be, for a few periods, so the base rises in steps.
+  if (had_min_depth && depth_ == kMinDepth) {
+    base_latency_ = std::min(mean_latency, 2 * base_latency_ + 1us);
+  }
   // A standing queue is in every sample, and must not become the base.
   if (!std::exchange(was_full_, false)) base_latency_ += base_latency_ / kBaseGrowthDivisor + 1us;
 }

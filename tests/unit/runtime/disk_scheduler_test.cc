@@ -6,6 +6,7 @@
 #include "runtime/file.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/scheduling/disk_budget.h"
+#include "runtime/scheduling/read_queue.h"
 #include "support/coroutine_test.h"
 
 namespace widecore {
@@ -201,6 +202,20 @@ TEST_F(DiskSchedulerTest, ReadDepthRecoversOnADeviceWhoseLatencyHasGrown) {
   measure_after(4s);
   // A depth of 4 would serve 900 reads.
   EXPECT_GT(read_count, 3800);
+}
+
+TEST(ReadQueueTest, BurstOfSlowReadsDoesNotBecomeTheBaseLatency) {
+  ReadQueue queue(/*max_added_latency=*/1ms);
+  const auto run_period = [&](Duration latency) {
+    queue.record_latency(latency);
+    queue.adjust_depth();
+  };
+  run_period(100us);
+  while (queue.get_depth() > 4) run_period(6ms);
+  run_period(6ms);
+  // The device is saturated, so each read in flight adds to the latency.
+  for (int count = 0; count < 10; ++count) run_period(std::lround(queue.get_depth()) * 220us);
+  EXPECT_LT(queue.get_depth(), 10);
 }
 
 TEST_F(DiskSchedulerTest, BacklogSettlesWhereTheWorkKeepsUp) {
