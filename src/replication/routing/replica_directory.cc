@@ -142,6 +142,19 @@ class JointQuorumPlanner {
   const Token token_;
 };
 
+// `target` is a remote replica of a read.
+void apply_liveness(cluster::Liveness liveness, PlannedReplica& target) {
+  if (liveness == cluster::Liveness::serving) [[likely]]
+    return;
+  if (liveness == cluster::Liveness::down) {
+    // A draining node is still connected, but unverified, so it could confirm no check.
+    target.is_behind = true;
+  } else {
+    // A starting node is loading its cache. As for a slow one, this core prefers its own copies.
+    target.replica->slow_start_time = std::min(target.replica->slow_start_time, get_cached_time());
+  }
+}
+
 }  // namespace
 
 bool ReplicaDirectory::is_current(const ReplicaMap& replica_map) const {
@@ -212,9 +225,9 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
       target.is_behind = node_lags_[node_id].is_behind;
       target.is_far_behind = node_lags_[node_id].is_far_behind;
     }
-    // A draining node is still connected, but unverified, so it could confirm no check.
-    target.is_behind |= operation == Operation::read && !target.replica->is_local() &&
-                        !cluster_.is_node_up(node_id);
+    if (operation == Operation::read && !target.replica->is_local()) {
+      apply_liveness(cluster_.get_liveness(node_id), target);
+    }
     target.is_in_local_datacenter = metadata.is_in_local_datacenter(node_id);
     target.group = find_group(metadata, settings, scope, node_id);
     if (!is_joint) target.is_preferred = plan.quorum.add_member(target.group, target.is_live);
