@@ -312,6 +312,30 @@ An eleventh independent model read these two changes. It did not run the audit o
 | `copy_data_directory` pauses only a running node (`d9956247`) | As strict. The pause had no effect on the killed node of the counter test. All other callers copy a running node, which is still paused |
 | The audit's `empty_disk` sets `host_id` in a mixed cluster (`d781198b`) | As strict, and the changelog requires it. `disks` and `upgrade-topology` still empty a node without it. Release 0.1.0 lacks that setting, so the review omitted it again for a node that runs 0.1.0 |
 
+## Five changes that followed a failure
+
+An independent model, which wrote none of them, read each change and the code that it covers. It ran the simulation, but neither the audit, the scenario nor a sanitizer build.
+
+| Change | Verdict |
+|---|---|
+| A restored disk may exit once (`24302fc8`) | **The exit is right, but the allowance was too wide.** The process cannot know that its successor has stopped. The allowance accepted any cause and status, at any later time. It has since ended with the node's verification, and now needs the message about another process |
+| `move_with_empty_disk` runs `confirm-disks` (`817787d2`) | Accepted. The confirmation is true, because the moved disk is no copy, so all checks of data still apply. The schedule fails unless the node first reports the wait. It no longer shows an unattended start, which is the cost of the safety fix |
+| `empty_disk` sets `host_id` in a mixed cluster (`d781198b`) | Accepted for an old binary below feature level 5, where the changelog requires it. **Too wide for 0.4.0**, which has machine fingerprints: in an upgrade from it, this fault never tests that an emptied node is recognized. Not narrowed yet |
+| 600 s of CPU time for a sanitized seed (`7deaf089`) | Accepted. The limit detects hangs, and checks no promise. The other build runs the same seeds within 120 s, and five times the limit is less than the slowdown of six |
+| `rolling-restart` waits for `check-ready` (`497d0664`) | Accepted, **but its share of late reads is not comparable with earlier runs.** It follows the manual's procedure, and the limits on the worst second, failed requests and start time are unchanged. The added idle time dilutes the limit of 1%, so a pass of that check alone proves less. The known issue remains listed |
+
+## Other seeds for the tests of latency
+
+Each run added a multiple of 1,000 to the seed of every `Simulation`, by a temporary change.
+
+| Tests | Failed seeds | Outcome |
+|---|---|---|
+| `SlowDeviceDelaysFewRequests`, stock routing | 2 of 12, then 1 of 20 | [A bug, and a wrong sample](../bugs/overload/burst-inflates-read-depth.md) |
+| `RollingRestartMakesFewReadsLate`, stock routing | 8 of 26, then 0 of 20 | [A bug](../bugs/overload/peers-bypass-their-copies-after-a-restart.md) |
+| `ReplicaChoiceTest.TransientOverload*`, `UniformlySlowDisksMoveNoReads` and its expected failure | 0 of 24 | Unchanged |
+| `RepairTest.TransferFollowsDifference` | 0 of 60 | Unchanged. It measures 3.6 to 3.8% against its limit of 10% |
+| The 13 tests of `tests/simulation/latency`, with two expected failures | 0 of 12 | Unchanged |
+
 ## Checks that were loosened earlier
 
 | Check | State |
