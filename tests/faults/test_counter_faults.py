@@ -1,10 +1,12 @@
 """Counters keep their promises through faults, and the checker of that can fail."""
 
+import time
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from cassandra import InvalidRequest
+from cassandra.protocol import IsBootstrappingErrorMessage
 
 from faults.counters import (
     CounterLoad,
@@ -115,6 +117,25 @@ def test_increments_count_once_through_a_rolling_upgrade(tmp_path: Path) -> None
             wait_until_upgraded(cluster)
             wait_for_increments(load)
         assert not load.list_violations(cluster.open_session())
+
+
+def test_fast_client_deletes_its_counter_during_the_upgrade(tmp_path: Path) -> None:
+    options = ClusterOptions(3, 1, "128M")
+    with run_release_cluster(FIRST_RELEASE_WITH_COUNTERS, tmp_path, options) as cluster:
+        upgraded_node, old_node, _ = cluster.nodes
+        create_keyspace(cluster.open_session(), "ks")
+        cluster.open_session().execute("CREATE TABLE ks.t (k int PRIMARY KEY, total counter)")
+        cluster.close_sessions()
+        cluster.stop_node_safely(upgraded_node)
+        cluster.start_node(upgraded_node)
+        new_session, old_session = map(cluster.open_session, (upgraded_node, old_node))
+        for session in (new_session, old_session):
+            session.cluster.timestamp_generator = lambda: int((time.time() + 3600) * 1e6)
+        with pytest.raises(IsBootstrappingErrorMessage, match="needs all nodes upgraded"):
+            new_session.execute("DELETE FROM ks.t WHERE k = 1")
+        new_session.execute("UPDATE ks.t SET total += 1 WHERE k = 1")
+        old_session.execute("DELETE FROM ks.t WHERE k = 1")
+        assert select_rows(old_session, "SELECT total FROM ks.t") == []
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@
 #include "cql/execution/legacy_keys.h"
 #include "cql/execution/mutation_set.h"
 #include "model/counter_cells.h"
+#include "model/features.h"
 #include "model/merge.h"
 #include "replication/coordinator.h"
 
@@ -22,6 +23,8 @@ using protocol::OperationKind;
 // that is at most kMaxRaisedDeletionLag old is raised instead; see docs/known-issues.md.
 constexpr Duration kMinStrictPurgeMargin = 10s;
 constexpr Duration kMaxRaisedDeletionLag = 30s;
+// Release 0.4.0 lowers a counter timestamp that is further ahead of its coordinator's clock.
+constexpr Duration kMaxLegacyCounterLead = 1s;
 
 // Returns the wall clock's offset at the assignment of `timestamp`, if the clock has stepped since.
 std::optional<Duration> find_outdated_wall_offset(Timestamp timestamp, ArrivalInterval arrival) {
@@ -251,6 +254,22 @@ Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan, Timesta
   }
   if (has_using_timestamp_) {
     return make_invalid_error("USING TIMESTAMP is not supported on a batch of counter tables");
+  }
+  // All changes of counter timestamps have the feature level of counter_restores.
+  const Timestamp legacy_limit = time_.latest + to_microseconds(kMaxLegacyCounterLead);
+  if (timestamp > legacy_limit &&
+      !is_feature_enabled(services_.cluster.get_metadata()->get_schema(),
+                          Feature::counter_restores)) {
+    // A deletion through a node of that release would not cover the increments after this one.
+    if (is_deletion(plan)) {
+      return make_error(
+          ErrorCode::not_ready,
+          "the timestamp of a deletion in counter table {}.{} is over {} s after this "
+          "node's clock, which needs all nodes upgraded; correct the clock, or send no "
+          "client timestamp",
+          plan.table->keyspace, plan.table->name, kMaxLegacyCounterLead / 1s);
+    }
+    timestamp = legacy_limit;
   }
   // A deletion must cover all settled shards, or it could split a statement. The horizon stays a
   // margin before every write that can still arrive.

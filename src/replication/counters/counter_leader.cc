@@ -118,7 +118,7 @@ CounterSet::TimestampBounds CounterLeader::get_timestamp_bounds(const TableSchem
   const bool knows_purgeable_tombstones = horizon + table.options.gc_grace_seconds >= creation_time;
   const Timestamp max_settled = horizon * 1'000'000 + kSettledCounterOffset;
   return {max_settled, std::max(floor + 1, max_settled),
-          knows_purgeable_tombstones ? kMissingTimestamp : floor + 1};
+          knows_purgeable_tombstones ? kMissingTimestamp : floor + 1, get_wall_microseconds()};
 }
 
 Result<std::shared_ptr<const ReplicaMap>> CounterLeader::find_replica_map(const PartitionKey& key) {

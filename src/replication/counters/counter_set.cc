@@ -71,13 +71,15 @@ size_t count_own_shards(const Group& group, const CounterWriter& writer, uint64_
   });
 }
 
-// Returns the timestamp of the latest group of `writer`, if it is at least `min_timestamp`.
+// Returns the timestamp of the latest group of `writer` that `bounds` allow it to continue.
 std::optional<Timestamp> find_own_timestamp(std::span<const Cell> cells,
-                                            const CounterWriter& writer, Timestamp min_timestamp) {
+                                            const CounterWriter& writer,
+                                            const CounterSet::TimestampBounds& bounds) {
   std::optional<Timestamp> latest;
   for (const Cell& cell : cells) {
     const Timestamp timestamp = cell.liveness.timestamp;
-    if (is_counter_shard(cell) && timestamp >= min_timestamp && latest < timestamp &&
+    if (is_counter_shard(cell) && timestamp >= bounds.min_continued_group &&
+        timestamp <= bounds.max_continued_group && latest < timestamp &&
         decode_counter_shard(cell).group_id == compute_group_id(writer, timestamp)) {
       latest = timestamp;
     }
@@ -375,7 +377,7 @@ Task<> CounterSet::select_timestamps(CounterWriter writer, TimestampBounds bound
   for (auto& [key, state] : counters_) {
     if (state.deltas.empty()) continue;
     state.group_timestamp =
-        find_own_timestamp(state.cells, writer, bounds.min_continued_group)
+        find_own_timestamp(state.cells, writer, bounds)
             .value_or(std::max({state.tombstone.timestamp + 1, bounds.min_new_group, start}));
     if (state.group_timestamp > bounds.max_settled) {
       for (const Delta& delta : state.deltas) {

@@ -55,6 +55,9 @@ class CounterSet {
     Timestamp max_settled = kMissingTimestamp;
     Timestamp min_new_group = kMissingTimestamp;  // At least `max_settled`.
     Timestamp min_continued_group = kMissingTimestamp;
+    // The present. A later group would pass its timestamp on to other counters, whose deletions
+    // would then have no effect.
+    Timestamp max_continued_group = std::numeric_limits<Timestamp>::max();
   };
   // Returns a partition with the deletions, and with the new totals of the shards of `writer`. The
   // stored data must include the last version of each of those that any replica can have.

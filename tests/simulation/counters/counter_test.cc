@@ -391,6 +391,17 @@ class CounterBatchTest : public CounterTest {
   size_t leader_node = 0;
 };
 
+TEST_F(CounterBatchTest, FutureDeletionDoesNotSpreadThroughANewStaticCounter) {
+  ASSERT_OK(execute_query(0, "DELETE FROM ks.r WHERE k = 0 AND c = 0", quorum, 20s));
+  for (const int row : {0, 1, 0, 2})
+    ASSERT_OK(execute_query(0, make_update("s += 1, a += 1", row)));
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.r WHERE k = 0 AND c IN (1, 2)"));
+  EXPECT_THAT(read_columns(2, "s, a"), ElementsAre(4, 2));
+  simulation.run_for(30s);
+  ASSERT_OK(execute_query(0, make_update("s += 1, a += 1", 0)));
+  EXPECT_THAT(read_columns(2, "s, a"), ElementsAre(5, 3));
+}
+
 TEST_F(CounterBatchTest, StaticCounterStaysSmallThroughAnOutage) {
   int row_count = 0;
   const auto add_rows = [&](int count) {
