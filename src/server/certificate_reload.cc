@@ -55,13 +55,14 @@ Task<Result<>> check_with_clients(TlsCredentials current, TlsCredentials candida
                        reachability.error().message);
 }
 
-Task<Result<>> check_with_peer(Node& node, TlsCredentials candidate, rpc::Endpoint peer) {
+Task<Result<>> check_with_peer(Node& node, TlsCredentials candidate, rpc::Endpoint peer,
+                               bool is_current_valid) {
   const Result<CertificateResponse> response = co_await node.get_services().rpc->call(
       peer, CertificateQuery{export_certificate_chain(candidate)},
       get_monotonic_time() + kQueryTimeout);
   // The peer runs an older version, or cannot be reached with the present certificate either.
   if (!response) co_return Result<>();
-  if (!response->rejection_reason.empty()) {
+  if (is_current_valid && !response->rejection_reason.empty()) {
     co_return make_error(ErrorCode::invalid_configuration,
                          "node {} would not verify the new certificate ({}); check its tls_ca_file "
                          "and its clock",
@@ -79,7 +80,7 @@ Task<Result<>> check_with_peer(Node& node, TlsCredentials candidate, rpc::Endpoi
                        format_ip_address(peer.address.ip), trust.error().message);
 }
 
-Task<Result<>> check_with_peers(Node& node, TlsCredentials candidate) {
+Task<Result<>> check_with_peers(Node& node, TlsCredentials candidate, bool is_current_valid) {
   const auto& cluster = node.get_services().cluster;
   const auto metadata = cluster ? cluster->get_metadata() : nullptr;
   if (!node.get_configuration().accepts_internode_tls() || metadata == nullptr)
@@ -88,7 +89,7 @@ Task<Result<>> check_with_peers(Node& node, TlsCredentials candidate) {
   for (const cluster::NodeInfo& peer : metadata->get_nodes()) {
     if (peer.id != metadata->get_local_node_id() && peer.is_participant() &&
         cluster->is_node_up(peer.id)) {
-      checks.push_back(check_with_peer(node, candidate, peer.get_endpoint()));
+      checks.push_back(check_with_peer(node, candidate, peer.get_endpoint(), is_current_valid));
     }
   }
   co_return co_await when_all_succeed(std::move(checks));
@@ -113,9 +114,15 @@ Task<Result<TlsCredentials>> load_verified_credentials(
   CO_ASSIGN_OR_RETURN(TlsCredentials candidate,
                       co_await load_node_tls_credentials(node.get_configuration()));
   CO_RETURN_IF_ERROR(check_host_id(node, candidate));
-  CO_RETURN_IF_ERROR(
-      co_await check_with_clients(get_credentials(node), candidate, operator_destination));
-  CO_RETURN_IF_ERROR(co_await check_with_peers(node, candidate));
+  const TlsCredentials current = get_credentials(node);
+  // Nobody accepts an expired certificate, so its successor need not suit the old authorities.
+  const bool is_current_valid =
+      (co_await verify_certificate_chain(current, export_certificate_chain(current), {}))
+          .has_value();
+  if (is_current_valid) {
+    CO_RETURN_IF_ERROR(co_await check_with_clients(current, candidate, operator_destination));
+  }
+  CO_RETURN_IF_ERROR(co_await check_with_peers(node, candidate, is_current_valid));
   co_return candidate;
 }
 

@@ -1,4 +1,4 @@
-"""Open bugs in certificate reloads, TLS alerts and the connections of dropped roles."""
+"""Certificate reloads, and open bugs in TLS alerts and the connections of dropped roles."""
 
 import os
 import ssl
@@ -60,7 +60,6 @@ def try_reload(node: Node) -> str:
     return run_widecore("admin", "--host", node.address, "reload-certificates", check=False).stderr
 
 
-@expect_failure("a reload protects the credentials in use, even if they have expired")
 def test_reloads_replace_an_expired_authority(tmp_path: Path) -> None:
     offset_path = tmp_path / "clock_offset"
     with pytest.MonkeyPatch.context() as monkeypatch:
