@@ -6,6 +6,7 @@
 
 #include "runtime/cross_core.h"
 #include "security/node_certificate.h"
+#include "security/tls_engine.h"
 
 namespace widecore::security {
 namespace {
@@ -60,6 +61,27 @@ Result<> verify_chain(SSL_CTX* verifier, const CertificateChain& chain,
   return verify_for_purpose(verifier, certificates.get(), X509_PURPOSE_SSL_CLIENT, std::nullopt);
 }
 
+Result<> run_handshake_in_memory(SSL_CTX* context) {
+  TlsEngine client(context);
+  TlsEngine server(context);
+  SSL_set_connect_state(client.get());
+  SSL_set_accept_state(server.get());
+  TlsEngine* sender = &client;
+  TlsEngine* receiver = &server;
+  for (; SSL_is_init_finished(server.get()) == 0; std::swap(sender, receiver)) {
+    const int status = SSL_get_error(sender->get(), SSL_do_handshake(sender->get()));
+    if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ) {
+      const char* reason = ERR_reason_error_string(ERR_get_error());
+      return make_error(ErrorCode::unauthorized, "{}",
+                        reason != nullptr ? reason : "unknown error");
+    }
+    ByteBuffer ciphertext;
+    sender->export_ciphertext(ciphertext);
+    receiver->import_ciphertext(ciphertext);
+  }
+  return {};
+}
+
 }  // namespace
 
 CertificateChain export_certificate_chain(const TlsCredentials& credentials) {
@@ -81,6 +103,14 @@ Task<Result<>> verify_certificate_chain(TlsCredentials verifier, CertificateChai
   co_return co_await run_on_auxiliary_thread([&] {
     Result<> result = verify_chain(verifier.get(), chain, usage);
     ERR_clear_error();  // A remaining entry would fail this thread's next handshake.
+    return result;
+  });
+}
+
+Task<Result<>> check_server_handshake(TlsCredentials credentials) {
+  co_return co_await run_on_auxiliary_thread([&] {
+    Result<> result = run_handshake_in_memory(credentials.get());
+    ERR_clear_error();
     return result;
   });
 }

@@ -28,4 +28,8 @@ std::optional<Uuid> find_certified_host_id(const TlsCredentials& credentials);
 Task<Result<>> verify_certificate_chain(TlsCredentials verifier, CertificateChain chain,
                                         CertificateUsage usage);
 
+// Completes a handshake in memory with `credentials` as the server's, on the auxiliary thread. That
+// fails for a key with which TLS 1.3 cannot sign. Errors: unauthorized, with only the reason.
+Task<Result<>> check_server_handshake(TlsCredentials credentials);
+
 }  // namespace widecore::security

@@ -48,11 +48,18 @@ Task<Result<security::TlsCredentials>> load_node_tls_credentials(
   const Result<> verification = co_await security::verify_certificate_chain(
       credentials, security::export_certificate_chain(credentials),
       {configuration.get_advertised_address(), configuration.internode_tls});
-  if (verification) co_return credentials;
+  if (!verification) {
+    co_return make_error(ErrorCode::invalid_configuration,
+                         "the TLS certificate '{}' fails verification with tls_ca_file '{}': {}",
+                         configuration.tls_certificate_file, configuration.tls_ca_file,
+                         verification.error().message);
+  }
+  const Result<> handshake = co_await security::check_server_handshake(credentials);
+  if (handshake) co_return credentials;
   co_return make_error(ErrorCode::invalid_configuration,
-                       "the TLS certificate '{}' fails verification with tls_ca_file '{}': {}",
-                       configuration.tls_certificate_file, configuration.tls_ca_file,
-                       verification.error().message);
+                       "a TLS 1.3 handshake fails with the certificate '{}' ({}); use a key of "
+                       "type RSA, P-256, P-384 or Ed25519",
+                       configuration.tls_certificate_file, handshake.error().message);
 }
 
 Task<Result<SecurityMaterial>> load_security_material(const Configuration& configuration) {

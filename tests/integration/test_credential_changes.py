@@ -48,13 +48,6 @@ def connect_with_tls(node: Node, authority: Path) -> RawConnection:
     return RawConnection(node.address, tls_context=ssl.create_default_context(cafile=authority))
 
 
-def assert_client_connects(node: Node, authority: Path) -> None:
-    try:
-        connect_with_tls(node, authority).close()
-    except ssl.SSLError as error:
-        assert_promise(False, f"the handshake fails: {error}")
-
-
 def try_reload(node: Node) -> str:
     """Returns the error, or an empty string."""
     return run_widecore("admin", "--host", node.address, "reload-certificates", check=False).stderr
@@ -82,10 +75,9 @@ def test_reloads_replace_an_expired_authority(tmp_path: Path) -> None:
             try_reload(node)
             (tmp_path / "ca.pem").write_text(new_authority)
             try_reload(node)
-            assert_client_connects(node, tmp_path / "new_ca.pem")
+            connect_with_tls(node, tmp_path / "new_ca.pem").close()
 
 
-@expect_failure("a reload verifies the chain, but not that TLS 1.3 can sign with the key")
 def test_reload_installs_no_unusable_certificate(tmp_path: Path) -> None:
     with run_tls_node(tmp_path) as node:
         connect_with_tls(node, tmp_path / "ca.pem").close()
@@ -93,8 +85,8 @@ def test_reload_installs_no_unusable_certificate(tmp_path: Path) -> None:
         create_certificate(
             tmp_path, "node", *options, "-addext", f"subjectAltName=IP:{node.address}"
         )
-        try_reload(node)
-        assert_client_connects(node, tmp_path / "ca.pem")
+        assert "a TLS 1.3 handshake fails" in try_reload(node)
+        connect_with_tls(node, tmp_path / "ca.pem").close()
 
 
 @expect_failure("the length of a record is checked only once its body is complete")
