@@ -1,4 +1,4 @@
-"""Open bugs: documented commands fail as written."""
+"""Documented commands work as written."""
 
 import os
 import re
@@ -12,7 +12,6 @@ import pytest
 
 from faults.injection import IS_IN_USER_NAMESPACE, TOOL_PATH
 from harness.cluster import REPOSITORY_ROOT, ClusterOptions, LocalCluster
-from harness.known_issues import assert_promise, expect_failure
 from harness.queries import create_tables, wait_for_statement
 
 # The accounts are those of a new image, in a private copy of /etc.
@@ -46,7 +45,6 @@ def test_package_is_configured_after_the_useradd_of_the_dockerfile(tmp_path: Pat
     assert result.returncode == 0, result.stderr
 
 
-@expect_failure("the result lacks the column create_statement")
 def test_cqlsh_describes_aliases(
     start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
 ) -> None:
@@ -60,4 +58,4 @@ def test_cqlsh_describes_aliases(
         text=True,
         check=False,
     )
-    assert_promise(result.returncode == 0 and "features" in result.stdout, result.stderr)
+    assert "CREATE ALIAS ks.features FOR monday" in result.stdout, result.stderr

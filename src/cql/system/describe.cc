@@ -124,7 +124,6 @@ class Describer {
       case Subject::keyspaces:
       case Subject::tables:
       case Subject::types:
-      case Subject::aliases:
       case Subject::functions:
         add_name_rows();
         return DescribeResult{{"keyspace_name", "type", "name"}, std::move(rows_)};
@@ -164,7 +163,7 @@ class Describer {
     rows_.push_back({format_identifier(keyspace), std::string(kind), format_identifier(name)});
   }
 
-  // With a current keyspace, the lists of tables, aliases and types cover only that one.
+  // With a current keyspace, the lists of tables and types cover only that one.
   void add_name_rows() {
     for (const auto& [name, keyspace] : list_keyspaces(true)) {
       if (statement_.subject == Subject::keyspaces) add_row(name, "keyspace", name);
@@ -175,8 +174,6 @@ class Describer {
         }
       } else if (statement_.subject == Subject::types) {
         for (const auto& entry : keyspace->user_types) add_row(name, "type", entry.first);
-      } else if (statement_.subject == Subject::aliases) {
-        for (const auto& entry : keyspace->aliases) add_row(name, "alias", entry.first);
       }
     }
   }
@@ -229,6 +226,14 @@ class Describer {
     if (subject == Subject::schema || subject == Subject::full_schema) {
       for (const auto& entry : list_keyspaces(subject == Subject::full_schema))
         add_keyspace(*entry.second);
+      return {};
+    }
+    // cqlsh does not know this subject, so it expects definitions instead of names.
+    if (subject == Subject::aliases) {
+      for (const auto& [name, keyspace] : list_keyspaces(false)) {
+        if (!context_.current_keyspace.empty() && name != context_.current_keyspace) continue;
+        for (const auto& entry : keyspace->aliases) add_alias(*entry.second);
+      }
       return {};
     }
     if (subject == Subject::any_object && target.keyspace.empty()) {

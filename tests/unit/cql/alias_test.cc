@@ -250,7 +250,7 @@ TEST_F(AliasStatementTest, IsListedAsATableAndDescribedAfterItsTables) {
   EXPECT_THAT(fetch_page("DESCRIBE ALIAS a", {}).rows, ElementsAre(kRow));
   EXPECT_THAT(fetch_page("DESCRIBE a", {}).rows, ElementsAre(HasSubstr("TABLE test.v1"), kRow));
   EXPECT_EQ(fetch_page("DESCRIBE KEYSPACE", {}).rows.back(), kRow);
-  EXPECT_THAT(fetch_page("DESCRIBE ALIASES", {}).rows, ElementsAre("'test' 'alias' 'a'"));
+  EXPECT_THAT(fetch_page("DESCRIBE ALIASES", {}).rows, ElementsAre(kRow));
 }
 
 // An error other than not_found keeps the statement out of the log, which 0.3.0 must be able to
