@@ -14,12 +14,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot reach {{ $value }} nodes."
+      - alert: WidecoreNodeUnready
+        expr: min by (instance) (widecore_ready) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; its readiness probe gives the reason."
+      # It counts every error response, also those for invalid statements.
       - alert: WidecoreRequestsFailing
-        expr: sum by (instance, reason) (rate(widecore_coordinator_failures_total[1m])) > 1
+        expr: sum by (instance) (rate(widecore_cql_errors_total[1m])) > 1
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Requests through {{ $labels.instance }} fail with {{ $labels.reason }}."
+          summary: "Requests through {{ $labels.instance }} fail; widecore_coordinator_failures_total may give the reason."
       - alert: WidecoreReadLatencyOverBudget
         expr: >
           histogram_quantile(0.99, sum by (instance, le)

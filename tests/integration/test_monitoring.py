@@ -23,7 +23,6 @@ from harness.cluster import (
     LocalCluster,
     wait_until,
 )
-from harness.known_issues import assert_promise, expect_failure
 from harness.load import create_records_table, find_wrong_keys, write_records
 from harness.queries import create_tables, try_statements
 
@@ -43,6 +42,9 @@ class Prometheus:
 
     def count_series(self, expression: str) -> int:
         return len(self.fetch_data("query", query=expression)["result"])
+
+    def get_active_alerts(self) -> set[str]:
+        return {alert["labels"]["alertname"] for alert in self.fetch_data("alerts")["alerts"]}
 
 
 @pytest.fixture
@@ -79,18 +81,14 @@ def test_panels_have_data_and_alerts_follow_a_failure(
     for name in re.findall(r"widecore_\w+", ALERT_RULES.read_text()):
         assert prometheus.count_series(name) > 0, name
 
-    def get_active_alerts() -> set[str]:
-        return {alert["labels"]["alertname"] for alert in prometheus.fetch_data("alerts")["alerts"]}
-
     expected_alerts = {"WidecoreNodeUnreachable", "WidecorePeersDown"}
-    assert "WidecoreDataDamaged" not in get_active_alerts()
+    assert "WidecoreDataDamaged" not in prometheus.get_active_alerts()
     cluster.nodes[2].kill_process()
-    wait_until(lambda: expected_alerts <= get_active_alerts(), "the alerts are pending")
+    wait_until(lambda: expected_alerts <= prometheus.get_active_alerts(), "the alerts are pending")
     [group] = prometheus.fetch_data("rules")["groups"]
     assert {rule["health"] for rule in group["rules"]} == {"ok"}
 
 
-@expect_failure("the alert's metric counts omitted keys")
 def test_partial_results_raise_no_critical_alert(
     cluster: LocalCluster, prometheus: Prometheus
 ) -> None:
@@ -99,14 +97,26 @@ def test_partial_results_raise_no_critical_alert(
     peer.kill_process()
     keys = ", ".join(map(str, range(300)))
     query = f"SELECT * FROM ks.t WHERE k IN ({keys}) USING TIMEOUT 30s ALLOW PARTIAL RESULTS"
-    deadline = time.monotonic() + 60
-    while time.monotonic() < deadline:
+
+    def has_omitted_keys_for_several_evaluations() -> bool:
         assert try_statements(coordinator, [query]) == []
-        names = [
-            alert["labels"]["alertname"] for alert in prometheus.fetch_data("alerts")["alerts"]
-        ]
-        assert_promise("WidecoreRequestsFailing" not in names, "no request has failed")
-        time.sleep(0.1)
+        omission_rate = "sum(rate(widecore_coordinator_failures_total[1m] offset 3s))"
+        return prometheus.count_series(f"{omission_rate} > 1") == 1
+
+    wait_until(has_omitted_keys_for_several_evaluations, "Prometheus has seen the omitted keys")
+    assert "WidecoreRequestsFailing" not in prometheus.get_active_alerts()
+
+    def is_alert_pending() -> bool:
+        assert try_statements(coordinator, [query.removesuffix("ALLOW PARTIAL RESULTS")] * 20)
+        return "WidecoreRequestsFailing" in prometheus.get_active_alerts()
+
+    wait_until(is_alert_pending, "failed requests raise the alert")
+
+
+def test_unready_node_raises_an_alert(cluster: LocalCluster, prometheus: Prometheus) -> None:
+    wait_until(lambda: prometheus.count_series("widecore_ready == 1") == 3, "all nodes are ready")
+    cluster.nodes[0].run_admin_command("drain")
+    wait_until(lambda: "WidecoreNodeUnready" in prometheus.get_active_alerts(), "it is pending")
 
 
 def test_slow_request_log_names_a_paused_peer(cluster: LocalCluster) -> None:

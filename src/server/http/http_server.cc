@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "runtime/cross_core.h"
+#include "runtime/metrics.h"
 #include "runtime/metrics_export.h"
 #include "security/connection_limiter.h"
 #include "server/admin/admin_command.h"
@@ -163,6 +164,9 @@ Task<HttpResponse> answer_monitoring_request(Node& node, const HttpMessage& requ
       if (parameter != "detail=cores") co_return make_text_response(400, "expected detail=cores");
       detail = MetricDetail::cores;
     }
+    const bool is_ready = !co_await find_unreadiness_reason(node, Readiness::serves_clients);
+    register_gauge("widecore_ready", "1 if GET /ready succeeds, and otherwise 0.")
+        .set_value(is_ready ? 1 : 0);
     co_return HttpResponse{200, co_await collect_metrics(detail),
                            "text/plain; version=0.0.4; charset=utf-8"};
   }
