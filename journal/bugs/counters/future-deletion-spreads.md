@@ -9,7 +9,7 @@ During an upgrade, a client that was 5 s fast could not delete its own counter t
 
 **Fix.** A leader does not continue a group from the future, unless the counter's own tombstone or the statement requires it. Below feature level 6, a deletion that is over a second ahead is refused, and an increment's timestamp is limited as in 0.4.0.
 
-Refusing such deletions at every level was rejected: it would stop clients that are 2 s fast, and would miss a fast coordinator.
+At level 6, only a lead above `purge_margin_s` is refused. A limit of one second was rejected: it would stop clients that are 2 s fast, and would miss a fast coordinator.
 
 **Cost.** Such a static counter gets one more group. The statements that also increment the deleted row still get its timestamp, because no deletion may split them.
 

@@ -130,7 +130,7 @@ class WriteSet {
   // Errors: overloaded: `time_` is too imprecise to give the write a timestamp or an expiry.
   Result<> check_time_precision() const;
   // Checks that the request may contain `plan`, and limits its `timestamp`.
-  // Errors: invalid_argument. not_ready: the timestamp of a deletion is too old.
+  // Errors: invalid_argument. not_ready: the timestamp of a deletion is too old or too new.
   Result<> admit_counter_statement(const ModificationPlan& plan, Timestamp& timestamp);
   BoundModification make_modification(const ModificationPlan& plan) {
     return {plan, context_, list_segments_};
@@ -284,6 +284,16 @@ Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan, Timesta
                         "node's clock, which purge_margin_s does not allow; correct the clock, or "
                         "send no client timestamp",
                         plan.table->keyspace, plan.table->name, lag / 1s);
+    }
+    // Until its timestamp has passed, it keeps further deletions from resetting the counter.
+    const Duration max_lead = is_strict ? services_.options.purge_margin : kMaxRaisedDeletionLag;
+    if (timestamp > time_.latest + to_microseconds(max_lead)) {
+      return make_error(ErrorCode::not_ready,
+                        "the timestamp of a deletion in counter table {}.{} is {} s after this "
+                        "node's clock, which purge_margin_s does not allow; correct the clock, or "
+                        "send no client timestamp",
+                        plan.table->keyspace, plan.table->name,
+                        (timestamp - time_.latest) / 1'000'000);
     }
     mutations_.record_counter_deletion();
   }

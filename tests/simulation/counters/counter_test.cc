@@ -200,25 +200,58 @@ TEST_F(CounterTest, IncrementFollowsADeletionAtAnyLevels) {
   }
 }
 
+TEST_F(CounterTest, DeletionFromAClockBeyondTheMarginIsRefused) {
+  ASSERT_OK(add_delta(0, 1));
+  const Result<ByteBuffer> reply = execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, 1h);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::not_ready);
+  ASSERT_OK(add_delta(0, 10, quorum, -1h));
+  EXPECT_EQ(read_total(2), 11);
+  ASSERT_OK(execute_query(1, "DELETE total FROM ks.t WHERE k = 'k'"));
+  EXPECT_EQ(read_total(2), std::nullopt);
+}
+
 TEST_F(CounterTest, IncrementFollowsADeletionFromAFastClock) {
   ASSERT_OK(add_delta(0, 1));
-  ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, 1h));
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, 4min));
   EXPECT_EQ(read_total(2), std::nullopt);
   ASSERT_OK(add_delta(0, 10, quorum, -1h));
   EXPECT_EQ(read_total(2), 10);
-  ASSERT_OK(execute_query(1, "DELETE total FROM ks.t WHERE k = 'k'", quorum, 1h));
+  ASSERT_OK(execute_query(1, "DELETE total FROM ks.t WHERE k = 'k'", quorum, 4min));
   EXPECT_EQ(read_total(2), std::nullopt);
-  // Reads must not omit the tombstone once the horizon has passed its arrival.
+}
+
+// Reads must not omit a tombstone while the horizon is between its arrival and its timestamp.
+TEST_F(CounterTest, IncrementFollowsAFutureDeletionAtAnyHorizon) {
+  constexpr int kKeyCount = 20;
+  for (int key = 0; key < kKeyCount; ++key) {
+    ASSERT_OK(
+        execute_query(1, fmt::format("DELETE total FROM ks.t WHERE k = '{}'", key), quorum, 299s));
+  }
   for (const size_t node : {0, 1, 2}) {
     ASSERT_OK(cluster.run_on_stores(node, &storage::Store::flush_memtables));
   }
-  wait_for_purge_horizon();
-  ASSERT_OK(add_delta(1, 100));
-  EXPECT_EQ(read_total(2), 100);
+  for (int key = 0; key < kKeyCount; ++key) {
+    simulation.run_for(1min);
+    ASSERT_OK(execute_query(1, fmt::format("UPDATE ks.t SET total += 1 WHERE k = '{}'", key)));
+    ByteBuffer rows = execute_query(2, "SELECT total FROM ks.t", all).value();
+    EXPECT_EQ(client::ResultSet::decode(std::move(rows)).value().get_row_count(), key + 1);
+  }
+}
+
+TEST_F(CounterTest, KnownIssueDeletionAfterOneFromAFastClockHasNoEffect) {
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, 1min));
+  ASSERT_OK(add_delta(0, 10));
+  simulation.run_for(2s);
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'"));
+  EXPECT_EQ(read_total(2), 10);
+  simulation.run_for(1min);
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'"));
+  EXPECT_EQ(read_total(2), std::nullopt);
 }
 
 TEST_F(CounterTest, RepeatedDeletionRemovesNoLaterIncrement) {
-  for (const Duration offset : std::initializer_list<Duration>{-4min, 0s, 5s, 1h}) {
+  for (const Duration offset : std::initializer_list<Duration>{-4min, 0s, 5s, 4min}) {
     ASSERT_OK(execute_query(0, "DELETE FROM ks.t WHERE k = 'k'", quorum, offset));
     ASSERT_OK(add_delta(0, 10));
     simulation.run_for(3s);
