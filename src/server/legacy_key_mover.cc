@@ -56,7 +56,11 @@ class TableClient {
     coordinator_.close_view(compute_token(source_key), view);
     if (status) status = co_await restorer.finish_partition();
     const Result<> write_status = co_await restorer.wait_for_writes();
-    co_return status ? write_status : status;
+    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(write_status);
+    if (restorer.get_oversized_partition().empty()) co_return Result<>();
+    co_return make_error(ErrorCode::invalid_argument, "a value is too large to be copied: {}",
+                         restorer.get_oversized_partition());
   }
 
   Task<Result<>> delete_partition(Bytes key) {

@@ -11,3 +11,6 @@
 **Cost.** One row above 127 MiB with a legacy key stops the move of its table until it is made smaller.
 
 **Tests.** `LegacyKeyTest.MoveShowsNoPartOfAPartition`, `LegacyKeyTest.MoveKeepsARowThatItCannotCopy`.
+
+**A regression of the first version.** `PartitionRestorer` skips a partition with a value above a replica's write limit. A concurrent change had moved that report from its result to an accessor, which the mover did not read. So the source was deleted without a copy:
+an independent model kept 0 of 101 rows. The copy now fails there too. The test is `test_move_keeps_a_partition_with_a_value_above_the_write_limit`.
