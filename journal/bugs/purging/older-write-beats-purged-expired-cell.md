@@ -22,3 +22,7 @@ The value statistics had skipped the cells that were past `gc_grace_seconds`. Th
 Cells that earlier releases have purged left no record. They are covered once the floor has risen for a later cell.
 
 **Tests.** `LateWriteTest.ExpiredCellHidesAnOlderWriteUntilTheFloorRefusesIt`, and the seeds with late writes, which now use TTLs. `PartialPurgeTest` stores its late write directly, because a client's is refused.
+
+**A regression of the first version.** An independent model upgraded an insert-only table with TTLs and version numbers as timestamps. The expiry of version 1000 raised the floor, and version 1 of every new key was then refused for good.
+The cost table had assumed that such tables set `max_write_age_seconds`, but without deletions they never had to. Expiring cells with timestamps before 2000 now get buckets that no floor reaches, so their keys stay instead.
+The test is `TimestampFloorTest.ExpiredCellWithAVersionNumberRaisesNoFloor`. During the upgrade, each repair copies the expired keys that 0.4.0 has purged again.

@@ -6,6 +6,13 @@
 #include "model/merge.h"
 
 namespace widecore::storage {
+namespace {
+
+// The year 2000. A lower timestamp is a version number, which does not grow with time across keys.
+// Its expiry raises no floor, because that would refuse the first version of every new key.
+constexpr Timestamp kMinClockTimestamp = 946'684'800'000'000;
+
+}  // namespace
 
 uint64_t PurgeStatistics::estimate_garbage(WallSeconds horizon, Timestamp timestamp_floor) const {
   if (min_purge_time >= horizon) return 0;
@@ -73,6 +80,9 @@ void PurgeStatisticsBuilder::add_to_buckets(const DataItem& item) {
   const size_t index = get_bucket_index(item.purge_time);
   if (item.timestamp == kRetiredKeyTimestamp) return add_to_bucket(buckets_[index], item.size);
   if (item.value_size != 0) add_to_bucket(value_buckets_[index], item.value_size);
+  if (!item.is_tombstone && item.timestamp < kMinClockTimestamp) {
+    return add_to_bucket(versioned_buckets_[index], item.size - item.value_size);
+  }
   TombstoneBucket& bucket = tombstone_buckets_[index];
   add_to_bucket(bucket, item.size - item.value_size);
   bucket.max_timestamp = std::max(bucket.max_timestamp, item.timestamp);
@@ -91,11 +101,15 @@ PurgeStatistics PurgeStatisticsBuilder::build_statistics(bool has_tombstone_buck
   PurgeStatistics statistics = statistics_;
   for (size_t index = 0; index < buckets_.size(); ++index) {
     PurgeBucket bucket = buckets_[index];
-    const TombstoneBucket& tombstones = tombstone_buckets_[index];
-    if (!has_tombstone_buckets) {
-      bucket = {std::max(bucket.max_time, tombstones.max_time), bucket.size + tombstones.size};
-    } else if (tombstones.size != 0) {
-      statistics.tombstone_buckets.push_back(tombstones);
+    // No floor rises to kMaxTimestamp.
+    const TombstoneBucket versioned{versioned_buckets_[index].max_time,
+                                    versioned_buckets_[index].size, kMaxTimestamp};
+    for (const TombstoneBucket& tombstones : {tombstone_buckets_[index], versioned}) {
+      if (!has_tombstone_buckets) {
+        bucket = {std::max(bucket.max_time, tombstones.max_time), bucket.size + tombstones.size};
+      } else if (tombstones.size != 0) {
+        statistics.tombstone_buckets.push_back(tombstones);
+      }
     }
     if (bucket.size != 0) statistics.buckets.push_back(bucket);
     if (value_buckets_[index].size != 0) statistics.value_buckets.push_back(value_buckets_[index]);

@@ -77,6 +77,7 @@ class PurgeStatisticsBuilder {
   PurgeStatistics statistics_;
   std::array<PurgeBucket, 2 * kBucketsPerDirection> buckets_{};
   std::array<PurgeBucket, 2 * kBucketsPerDirection> value_buckets_{};
+  std::array<PurgeBucket, 2 * kBucketsPerDirection> versioned_buckets_{};
   std::array<TombstoneBucket, 2 * kBucketsPerDirection> tombstone_buckets_{};
 };
 

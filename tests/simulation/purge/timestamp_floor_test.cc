@@ -118,6 +118,15 @@ TEST_F(TimestampFloorTest, ExpiredCellsAndTombstonesWithinTheGracePeriodRaiseNoF
   EXPECT_THAT(select_values("b"), ElementsAre("value"));
 }
 
+TEST_F(TimestampFloorTest, ExpiredCellWithAVersionNumberRaisesNoFloor) {
+  write_to_all("INSERT INTO t (k, c, v) VALUES ('a', 0, 'x') USING TTL 1 AND TIMESTAMP 1000");
+  simulation.run_for(3s);
+  ASSERT_FALSE(try_purge());
+  for (const char* key : {"a", "b"}) write_to_all(format_insert(key, 1));
+  EXPECT_THAT(select_values("a"), IsEmpty());
+  EXPECT_THAT(select_values("b"), ElementsAre("value"));
+}
+
 TEST_F(TimestampFloorTest, DeletionBelowTheFloorIsAccepted) {
   write_to_all(format_insert("b", 1));
   delete_partition(start_time_);
