@@ -114,8 +114,12 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
     member_->failure_detector.announce_metadata(schema, saved_change_count);
     member_->address_tracker.handle_publication();
   });
-  member_->address_tracker.start(*identity_.claim_version, /*continues_claim=*/!is_move,
-                                 local_node.machine_fingerprint);
+  member_->address_tracker.start(
+      std::max(*identity_.claim_version, is_move ? identity_.attempted_claim_version : 0),
+      /*continues_claim=*/!is_move, local_node.machine_fingerprint, [this](uint64_t version) {
+        identity_.attempted_claim_version = version;
+        return try_save_identity();
+      });
   member_->membership_manager.start();
   // A moved node with data takes part in the log during its fence, which may need a commit.
   CO_RETURN_IF_ERROR(

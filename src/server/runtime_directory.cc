@@ -65,6 +65,22 @@ Task<Result<>> remove_earlier_file(std::string path, std::string record_path) {
                        removed.error().message, record_path);
 }
 
+// Release 0.4.0 recorded no location. If its position file is absent, that may only be hidden, so
+// this records a location that check_for_hidden_position_file() takes for another one.
+Task<> record_unknown_location(const Configuration& configuration, std::string position_path) {
+  const std::string path = get_location_path(configuration);
+  if (co_await load_record_file<RuntimeLocation>(kLocationFormat, path) ||
+      (co_await identify_directory(position_path)).inode != 0) {
+    co_return;
+  }
+  RuntimeLocation location{configuration.runtime_directory,
+                           co_await identify_directory(configuration.runtime_directory)};
+  if (location.identity.inode == 0) co_return;
+  location.identity.inode = ~location.identity.inode;
+  const Result<> saved = co_await save_record_file(kLocationFormat, path, location);
+  if (!saved) log_warning("cannot record the runtime directory: {}", saved.error().message);
+}
+
 }  // namespace
 
 Task<Result<>> open_runtime_directory(const Configuration& configuration) {
@@ -76,6 +92,8 @@ Task<Result<>> open_runtime_directory(const Configuration& configuration) {
   if (!earlier_path && earlier_path.error().code == ErrorCode::unsupported_version) {
     co_return std::unexpected(earlier_path.error());
   }
+
+  if (earlier_path) co_await record_unknown_location(configuration, *earlier_path);
 
   PositionFileOptions options{.path = path, .tracked_paths = list_state_paths(data_directory)};
   options.machine_fingerprint = co_await read_machine_fingerprint(data_directory);

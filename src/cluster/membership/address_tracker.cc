@@ -23,7 +23,9 @@ constexpr std::string_view kMoveAssertion =
 }  // namespace
 
 void AddressTracker::start(uint64_t disk_claim_version, bool continues_claim,
-                           uint64_t machine_fingerprint) {
+                           uint64_t machine_fingerprint,
+                           std::function<Task<>(uint64_t)> save_attempt) {
+  save_attempt_ = std::move(save_attempt);
   disk_claim_version_ = disk_claim_version;
   machine_tag_ = (machine_fingerprint >> 1) % kMachineTagCount;  // Its lowest bit is constant.
   if (continues_claim) claim_version_ = disk_claim_version;
@@ -151,8 +153,12 @@ Task<> AddressTracker::publish_claim(std::vector<rpc::Endpoint> peers) {
   const uint64_t min_version = std::max<uint64_t>(get_local_node().address_version,
                                                   std::max<int64_t>(0, get_wall_microseconds()));
   const uint64_t version = (min_version / kMachineTagCount + 1) * kMachineTagCount + machine_tag_;
+  const uint64_t known_version = get_local_node().address_version;
+  // After a crash, this disk must not take its own claim for that of a successor.
+  co_await save_attempt_(version);
+  if (get_local_node().address_version != known_version) co_return;  // The caller probes again.
   claim_version_ = disk_claim_version_ = version;
-  superseded_claim_version_ = get_local_node().address_version;
+  superseded_claim_version_ = known_version;
   co_await replica_.merge_address_claims(
       {{local_node_id_, version, transport_.get_local_address(), options_.client_address}});
   co_await exchange_with_peers(std::move(peers));

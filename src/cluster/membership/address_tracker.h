@@ -25,7 +25,9 @@ class AddressTracker {
         progress_(progress) {}
 
   // `disk_claim_version` is that of the last claim that belongs to the data directory.
-  void start(uint64_t disk_claim_version, bool continues_claim, uint64_t machine_fingerprint);
+  // `save_attempt` stores the version of each new claim before it is published.
+  void start(uint64_t disk_claim_version, bool continues_claim, uint64_t machine_fingerprint,
+             std::function<Task<>(uint64_t)> save_attempt);
 
   // Whether the greatest known claim of the local node is that of this process.
   bool owns_identity() const;
@@ -95,6 +97,7 @@ class AddressTracker {
   bool is_predecessor_vote_fenced_ = false;
   std::optional<uint64_t> claim_version_;
   uint64_t disk_claim_version_ = 0;
+  std::function<Task<>(uint64_t)> save_attempt_;
   uint64_t machine_tag_ = 0;  // The lowest bits of each claim version of this process.
   uint64_t superseded_claim_version_ = 0;
   std::set<rpc::Endpoint> pending_peers_;

@@ -23,8 +23,9 @@ struct NodeIdentity {
   std::optional<MetadataEpoch> predecessor_epoch{};
   // Of the last AddressClaim that belongs to this data directory. A later one is another process's.
   std::optional<uint64_t> claim_version{};
+  uint64_t attempted_claim_version = 0;  // Of the last claim that was begun. Peers may know it.
   WIDECORE_FIELDS(cluster_id, is_founding, has_unfenced_predecessor, has_predecessor_data,
-                  machine_fingerprint, predecessor_epoch, claim_version)
+                  machine_fingerprint, predecessor_epoch, claim_version, attempted_claim_version)
 
   bool operator==(const NodeIdentity&) const = default;
 };

@@ -122,6 +122,23 @@ TEST_F(AddressChangeTest, IsolatedCopyDoesNotDisplaceTheOriginal) {
   EXPECT_TRUE(node.is_serving());
 }
 
+TEST_F(AddressChangeTest, DiskReturnsAfterACrashDuringItsClaim) {
+  TestNode& moved = cluster.add_node();
+  const NodeId id = node.get_id();
+  node.machine->cut_power();
+  moved.machine->get_disk().restore_snapshot(node.machine->get_disk().take_snapshot());
+  MetadataCluster::start_node(moved);
+  cluster.simulation.set_link_delay(*moved.machine, *cluster.nodes[1].machine, 100ms);
+  ASSERT_TRUE(cluster.simulation.run_until(
+      [&] { return cluster.nodes[0].get_metadata().get_node(id).address == moved.get_address(); },
+      30s));
+  moved.machine->cut_power();
+  node.machine->get_disk().restore_snapshot(moved.machine->get_disk().take_snapshot());
+  MetadataCluster::start_node(node);
+  cluster.simulation.run_for(20s);
+  EXPECT_TRUE(node.is_serving());
+}
+
 class ReplacedMachineTest : public AddressChangeTest {
  protected:
   // The successor has an empty disk, and is down when the replaced machine starts.
