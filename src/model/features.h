@@ -36,8 +36,7 @@ enum class Feature : uint8_t {
   cluster_backups = 5,
 
   // Release 0.5.0.
-  import_verification = 6,
-  superseded_disks = 6,
+  role_outcomes = 6,
   quorum_alias_writes = 6,
   outdated_alias_columns = 6,
   single_batch_records = 6,

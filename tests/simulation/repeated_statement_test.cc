@@ -51,9 +51,10 @@ class RepeatedStatementTest : public testing::Test, protected ClusterFixture {
   }
 
   // Uses a new connection to node 1.
-  Result<ByteBuffer> execute_query(std::string_view text) {
+  Result<ByteBuffer> execute_query(std::string_view text, std::optional<int64_t> timestamp = {}) {
     const auto send_request = [&] {
-      return send_direct_request(cluster.get_machine(1).get_address(), make_query_frame(text), 20s);
+      return send_direct_request(cluster.get_machine(1).get_address(),
+                                 make_query_frame(text, timestamp), 20s);
     };
     return simulation.run_task(client, send_request).message;
   }
@@ -167,6 +168,46 @@ TEST_F(RepeatedStatementTest, DelayedRoleStatementUndoesNoRevocation) {
     simulation.run_for(1s);
     EXPECT_TRUE(try_old_connection(text, read_client_clock())) << text;
   }
+}
+
+TEST_F(RepeatedStatementTest, StatementWithATimestampYieldsToARepetitionWithoutOne) {
+  open_old_connection();
+  const int64_t send_time = read_client_clock();
+  execute_queries({"TRUNCATE ks.t"});
+  EXPECT_FALSE(try_old_connection("TRUNCATE ks.t", send_time));
+}
+
+TEST_F(RepeatedStatementTest, DelayedSettingUndoesNoLaterOne) {
+  for (const auto& [text, later_text] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {"ALTER TABLE ks.t WITH default_time_to_live = 3",
+            "ALTER TABLE ks.t WITH default_time_to_live = 0"},
+           {"ALTER KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', "
+            "'replication_factor': 2}",
+            "ALTER KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', "
+            "'replication_factor': 3}"}}) {
+    const int64_t later_time = read_client_clock() + 1;
+    open_old_connection();
+    EXPECT_OK(execute_query(later_text, later_time));
+    EXPECT_FALSE(try_old_connection(text)) << text;
+    EXPECT_FALSE(try_old_connection(text, 1234)) << text;
+    EXPECT_FALSE(try_old_connection(text, later_time - 1)) << text;
+    EXPECT_TRUE(try_old_connection(text, later_time + 1)) << text;
+  }
+}
+
+TEST_F(RepeatedStatementTest, RoleStatementYieldsToALaterOneOfItsConnection) {
+  execute_queries({"CREATE ROLE r"});
+  open_old_connection();
+  const int64_t send_time = read_client_clock();
+  EXPECT_TRUE(try_old_connection("ALTER ROLE r WITH LOGIN = false", send_time + 1));
+  EXPECT_FALSE(try_old_connection("ALTER ROLE r WITH LOGIN = true", send_time));
+  EXPECT_TRUE(try_old_connection("ALTER ROLE r WITH LOGIN = true", send_time + 2));
+}
+
+TEST_F(RepeatedStatementTest, DelayedCreationYieldsToTheDropOfAnAbsentRole) {
+  open_old_connection();
+  execute_queries({"DROP ROLE IF EXISTS r"});
+  EXPECT_FALSE(try_old_connection("CREATE ROLE r"));
 }
 
 TEST_F(RepeatedStatementTest, RevocationRefusesOnlyWhatWouldUndoIt) {

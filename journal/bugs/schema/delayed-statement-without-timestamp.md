@@ -22,3 +22,7 @@ new field of the command affects the outcome of an entry, so no feature level is
 bytes in both cases. Of the listed drivers, only the Rust driver sends no timestamps by default. The metadata grows by at most 29 KB.
 
 **Tests.** `RepeatedStatementTest.*` and `DiscardTimelineTest.*`. They replace `DelayedTruncationTest.StatementWithoutATimestampTakesEffectAtItsArrival`, which asserted the loss.
+
+**Gaps of the first version.** An independent model that attacked the fix found two more losses. A delayed statement *with* a timestamp discarded the writes after a repetition *without* one. And a delayed
+`default_time_to_live = 3` overrode a later reset, so 100 of 100 later rows expired. Entries without a timestamp now count for every statement, and default TTLs and replication changes are recorded too. Between two of those
+that both have timestamps, the later one wins. `RENAME` and the other options are not ordered, because their delay discards nothing.

@@ -17,3 +17,7 @@ its client's clock was ahead of the revoking client's by more than the time betw
 
 **Tests.** `RepeatedStatementTest.DelayedRoleStatementUndoesNoRevocation`, `RevocationRefusesOnlyWhatWouldUndoIt` and
 `SchemaCommandTest.DelayedProposalUndoesNoRevocation`.
+
+**Gaps of the first version.** An independent model that attacked the fix found two. A statement with a password waits for its hash, so a later revocation of the *same* connection overtook it. And a `DROP ROLE IF EXISTS`
+of an absent role was not logged, so a delayed `CREATE ROLE` followed it. Timestamps now order the statements of one connection too, and such a drop is logged. Serializing role statements behind the hashes was rejected, because a role
+could then delay its own revocation with password changes. Pipelined statements without timestamps stay unordered. The tests are `RepeatedStatementTest.RoleStatementYields*` and `DelayedCreationYields*`.

@@ -26,14 +26,16 @@ Result<> check_connection_order(const MetadataState& state, const DiscardTimelin
   const MetadataEpoch epoch =
       timeline.find_epoch_before_send(origin.arrival_time, origin.max_delay);
   if (origin.connection_id == 0 ||
-      !state.discards.has_repetition(change, origin.connection_id, epoch) ||
+      !state.discards.has_repetition(change, origin.connection_id, epoch,
+                                     origin.client_timestamp) ||
       !state.evaluate_change(change, state.epoch + 1)) {
     return {};
   }
-  return make_error(ErrorCode::unavailable,
-                    "the statement was not applied, because it has no client timestamp, and may be "
-                    "a delayed copy of one that another connection has sent since this connection "
-                    "was opened; enable the driver's client timestamps, or use a new connection");
+  return make_error(
+      ErrorCode::unavailable,
+      "the statement was not applied, because it may be a delayed copy of one that another "
+      "connection has sent since this connection was opened, and no client timestamps show that it "
+      "is the later one; enable client timestamps in all drivers, or use a new connection");
 }
 
 Result<> check_role_order(const MetadataState& state, const DiscardTimeline& timeline,
@@ -47,8 +49,8 @@ Result<> check_role_order(const MetadataState& state, const DiscardTimeline& tim
     return {};
   }
   return make_error(ErrorCode::unavailable,
-                    "the statement was not applied, because it would undo a change of role {} by "
-                    "another connection, and has no later client timestamp, so the network may "
+                    "the statement was not applied, because it would undo a change of role {}, and "
+                    "has no later client timestamp, so the network may "
                     "have delayed it; use a new connection",
                     change.role);
 }
@@ -58,10 +60,10 @@ Result<> check_statement_order(const MetadataState& state, const DiscardTimeline
                                const SchemaChange& change, StatementOrigin origin) {
   if (const auto* role_change = std::get_if<RoleChange>(&change))
     return check_role_order(state, timeline, *role_change, origin);
-  if (!discards_data(change)) return {};
-  if (!state.creations.has_ordering_timestamp(change, origin)) {
-    return check_connection_order(state, timeline, change, origin);
-  }
+  if (!needs_statement_order(change)) return {};
+  if (!state.creations.has_ordering_timestamp(change, origin)) origin.client_timestamp.reset();
+  RETURN_IF_ERROR(check_connection_order(state, timeline, change, origin));
+  if (!origin.client_timestamp) return {};
   std::vector<Creation> recent_changes;
   const std::optional<QualifiedName> target = find_change_target(change);
   for (const ChangeOutcome& outcome : state.outcomes) {
@@ -493,10 +495,12 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
   bool needs_entry = checked.has_value();
   if constexpr (std::is_same_v<Change, SchemaChange>) {
     // It may repeat a delayed DROP, which must then not discard what is created next.
+    const auto* role_change = std::get_if<RoleChange>(&change);
     needs_entry |=
-        !checked && checked.error().code == ErrorCode::not_found && discards_data(change);
+        !checked && checked.error().code == ErrorCode::not_found &&
+        (discards_data(change) || (role_change != nullptr && is_revocation(*role_change)));
     // A delayed statement that has a timestamp must not undo a revocation that has none.
-    if (std::holds_alternative<RoleChange>(change) && !origin.client_timestamp)
+    if (role_change != nullptr && !origin.client_timestamp)
       origin.client_timestamp = get_wall_microseconds();
   }
   if (!needs_entry) {

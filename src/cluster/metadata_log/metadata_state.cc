@@ -15,10 +15,8 @@ Result<MetadataVersion> evaluate_command(const MetadataState& state,
   return state.evaluate_change(command.change, state.epoch);
 }
 
-// From this feature level on, the outcome of a revocation names its role as a target without a
+// From Feature::role_outcomes on, the outcome of a revocation names its role as a target without a
 // keyspace, and a command that the network has delayed past it is checked again.
-constexpr uint16_t kRoleTargetFeatureLevel = 6;
-
 bool has_concurrent_revocation(const MetadataState& state, const std::string& role,
                                MetadataEpoch base_epoch) {
   return std::ranges::any_of(state.outcomes, [&](const ChangeOutcome& other) {
@@ -42,7 +40,7 @@ Result<MetadataVersion> evaluate_command(const MetadataState& state, const Schem
   }
   outcome.target = find_change_target(command.change);
   if (const auto* change = std::get_if<RoleChange>(&command.change);
-      change != nullptr && state.schema->feature_level >= kRoleTargetFeatureLevel) {
+      change != nullptr && is_feature_enabled(*state.schema, Feature::role_outcomes)) {
     if (change->kind != RoleChange::Kind::revoke &&
         has_concurrent_revocation(state, change->role, command.base_epoch)) {
       return make_error(ErrorCode::not_ready,
@@ -76,14 +74,14 @@ void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
     outcome.error_message = std::move(version.error().message);
   }
   if constexpr (std::is_same_v<Change, SchemaChange>) {
-    if (discards_data(command.change) &&
-        (!outcome.error_code || outcome.error_code == ErrorCode::not_found)) {
-      state.discards.record_statement(command.change, command.connection_id, state.epoch);
-    }
-    if (const auto* change = std::get_if<RoleChange>(&command.change);
-        change != nullptr && !outcome.error_code) {
-      state.discards.record_revocation(*change, command.connection_id, state.epoch,
-                                       command.client_timestamp);
+    if (!outcome.error_code || outcome.error_code == ErrorCode::not_found) {
+      if (const auto* change = std::get_if<RoleChange>(&command.change)) {
+        state.discards.record_revocation(*change, command.connection_id, state.epoch,
+                                         command.client_timestamp);
+      } else if (needs_statement_order(command.change)) {
+        state.discards.record_statement(command.change, command.connection_id, state.epoch,
+                                        command.client_timestamp);
+      }
     }
   }
   state.outcomes.push_back(std::move(outcome));

@@ -11,14 +11,28 @@ namespace {
 
 uint64_t hash_values(const auto&... values) { return compute_hash(serialize(std::tie(values...))); }
 
-// Returns a hash of each thing that `change` discards.
+QualifiedName get_target(const SchemaChange& change) {
+  const auto* alteration = std::get_if<AlterKeyspace>(&change);
+  return alteration != nullptr ? QualifiedName{alteration->keyspace, ""}
+                               : find_change_target(change).value();
+}
+
+bool sets_default_ttl(const SchemaChange& change) {
+  const auto* table = std::get_if<AlterTable>(&change);
+  return table != nullptr && table->options.contains("default_time_to_live");
+}
+
+// Returns a hash of each thing that `change` discards or sets.
 std::vector<uint64_t> list_target_hashes(const SchemaChange& change) {
-  const QualifiedName target = find_change_target(change).value();
+  const QualifiedName target = get_target(change);
   std::vector<uint64_t> hashes;
   if (const auto* alteration = std::get_if<AlterTable>(&change)) {
     for (const std::string& column : alteration->dropped_columns) {
       hashes.push_back(hash_values(target, column));
     }
+    if (sets_default_ttl(change)) hashes.push_back(hash_values(target, std::string(), target));
+  } else if (std::holds_alternative<AlterKeyspace>(change)) {
+    hashes.push_back(hash_values(target, std::string()));
   } else if (const auto* alias = std::get_if<AlterAlias>(&change)) {
     // The steps of one refresh differ in their tables, so none repeats another.
     uint64_t hash = hash_values(target);
@@ -59,6 +73,12 @@ bool is_revocation(const RoleChange& change) {
   return change.kind == RoleChange::Kind::drop || !list_attribute_hashes(change, false).empty();
 }
 
+bool needs_statement_order(const SchemaChange& change) {
+  const auto* keyspace = std::get_if<AlterKeyspace>(&change);
+  return discards_data(change) || sets_default_ttl(change) ||
+         (keyspace != nullptr && keyspace->replication);
+}
+
 void DiscardHistory::add_entry(const Entry& added) {
   std::erase_if(entries_, [&](const Entry& entry) {
     return entry.target_hash == added.target_hash && entry.connection_id == added.connection_id;
@@ -71,8 +91,10 @@ void DiscardHistory::add_entry(const Entry& added) {
 }
 
 void DiscardHistory::record_statement(const SchemaChange& change, uint64_t connection_id,
-                                      MetadataEpoch epoch) {
-  for (const uint64_t hash : list_target_hashes(change)) add_entry({hash, connection_id, epoch});
+                                      MetadataEpoch epoch,
+                                      std::optional<int64_t> client_timestamp) {
+  for (const uint64_t hash : list_target_hashes(change))
+    add_entry({hash, connection_id, epoch, client_timestamp});
 }
 
 void DiscardHistory::record_revocation(const RoleChange& change, uint64_t connection_id,
@@ -96,21 +118,28 @@ bool DiscardHistory::has_later_revocation(const RoleChange& change, uint64_t con
   return is_later(evicted_epoch_, evicted_timestamp_) ||
          std::ranges::any_of(entries_, [&](const Entry& entry) {
            return is_later(entry.epoch, entry.client_timestamp) &&
-                  entry.connection_id != connection_id &&
+                  (entry.connection_id != connection_id || client_timestamp) &&
                   std::ranges::count(hashes, entry.target_hash) != 0;
          });
 }
 
 bool DiscardHistory::has_repetition(const SchemaChange& change, uint64_t connection_id,
-                                    MetadataEpoch epoch) const {
-  const QualifiedName target = find_change_target(change).value();
+                                    MetadataEpoch epoch,
+                                    std::optional<int64_t> client_timestamp) const {
+  const QualifiedName target = get_target(change);
   std::vector<uint64_t> hashes = list_target_hashes(change);
   hashes.push_back(hash_values(target));
   hashes.push_back(hash_values(QualifiedName{target.keyspace, ""}));
   std::ranges::sort(hashes);
-  return evicted_epoch_ > epoch || std::ranges::any_of(entries_, [&](const Entry& entry) {
+  const auto may_be_later = [&](const Entry& entry) {
+    if (!client_timestamp) return true;
+    if (!entry.client_timestamp) return entry.connection_id != 0;
+    return !discards_data(change) && entry.client_timestamp > client_timestamp;
+  };
+  return (!client_timestamp && evicted_epoch_ > epoch) ||
+         std::ranges::any_of(entries_, [&](const Entry& entry) {
            return entry.epoch > epoch && entry.connection_id != connection_id &&
-                  std::ranges::binary_search(hashes, entry.target_hash);
+                  may_be_later(entry) && std::ranges::binary_search(hashes, entry.target_hash);
          });
 }
 

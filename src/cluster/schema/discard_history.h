@@ -13,6 +13,8 @@ namespace widecore::cluster {
 
 // Whether `change` takes a right or a password away.
 bool is_revocation(const RoleChange& change);
+// Whether `change` discards data, or sets a default TTL or a replication, which can.
+bool needs_statement_order(const SchemaChange& change);
 
 // The latest logged statements that discard data, including those whose target did not exist, and
 // the latest revocations. Only proposers read it, so it may differ between nodes.
@@ -20,16 +22,18 @@ class DiscardHistory {
  public:
   static constexpr size_t kMaxEntryCount = 1024;
 
-  // Requires discards_data(change).
-  void record_statement(const SchemaChange& change, uint64_t connection_id, MetadataEpoch epoch);
+  // Requires needs_statement_order(change).
+  void record_statement(const SchemaChange& change, uint64_t connection_id, MetadataEpoch epoch,
+                        std::optional<int64_t> client_timestamp);
   // Whether another connection may have repeated `change`, or dropped an object that contains its
-  // target, in an entry after `epoch`.
-  bool has_repetition(const SchemaChange& change, uint64_t connection_id,
-                      MetadataEpoch epoch) const;
+  // target, in an entry after `epoch`. If both discard data and have timestamps, CreationIndex
+  // decides instead.
+  bool has_repetition(const SchemaChange& change, uint64_t connection_id, MetadataEpoch epoch,
+                      std::optional<int64_t> client_timestamp) const;
   // Records nothing unless is_revocation(change).
   void record_revocation(const RoleChange& change, uint64_t connection_id, MetadataEpoch epoch,
                          std::optional<int64_t> client_timestamp);
-  // Whether `change` would undo a revocation that another connection may have sent later: one in an
+  // Whether `change` would undo a revocation that may have been sent later: one in an
   // entry after `epoch`, with a greater timestamp if `change` has one.
   bool has_later_revocation(const RoleChange& change, uint64_t connection_id, MetadataEpoch epoch,
                             std::optional<int64_t> client_timestamp) const;
@@ -44,7 +48,7 @@ class DiscardHistory {
     uint64_t target_hash = 0;
     uint64_t connection_id = 0;
     MetadataEpoch epoch;
-    std::optional<int64_t> client_timestamp{};  // Of a revocation.
+    std::optional<int64_t> client_timestamp{};
     WIDECORE_FIELDS(target_hash, connection_id, epoch, client_timestamp)
   };
 

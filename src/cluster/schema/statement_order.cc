@@ -116,6 +116,7 @@ std::vector<int64_t> CreationIndex::collect_timestamps(const QualifiedName& targ
 bool CreationIndex::has_ordering_timestamp(const SchemaChange& change,
                                            const StatementOrigin& origin) const {
   if (!origin.client_timestamp) return false;
+  if (!find_change_target(change)) return true;
   const int64_t timestamp = *origin.client_timestamp;
   const int64_t arrival = get_arrival_microseconds(origin);
   return is_plausible_delay(std::min(timestamp, arrival), std::max(timestamp, arrival)) ||

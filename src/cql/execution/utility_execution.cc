@@ -134,8 +134,12 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
     std::atomic_ref(session.has_input_ended).store(true);
   }
   const auto* role = std::get_if<RoleStatement>(&plan.statement);
-  if ((is_destructive || role != nullptr) && session.connection_id == 0)
-    session.connection_id = get_random()() | 1;
+  const bool needs_order =
+      role != nullptr ||
+      (schema_statement != nullptr &&
+       (is_destructive || std::holds_alternative<AlterTable>(schema_statement->change) ||
+        std::holds_alternative<AlterKeyspace>(schema_statement->change)));
+  if (needs_order && session.connection_id == 0) session.connection_id = get_random()() | 1;
   const cluster::StatementOrigin origin{client_timestamp, arrival.latest,
                                         get_monotonic_time() - session.connect_time,
                                         session.connection_id};
