@@ -332,6 +332,8 @@ Each run added a multiple of 1,000 to the seed of every `Simulation`, by a tempo
 |---|---|---|
 | `SlowDeviceDelaysFewRequests`, stock routing | 2 of 12, then 1 of 20 | [A bug, and a wrong sample](../bugs/overload/burst-inflates-read-depth.md) |
 | `RollingRestartMakesFewReadsLate`, stock routing | 8 of 26, then 0 of 20 | [A bug](../bugs/overload/peers-bypass-their-copies-after-a-restart.md) |
+| `StoppingNodeKeepsServingRarelyReadKeys` | 1 of 20 runs, then 0 of 30 | The node expected 115 reads in the sample that needs 100 to start a handover. The rate is now doubled for that sample |
+| The other cases of `DiskOverloadTest` | 0 of 10 | Unchanged, except for the sample of the demand |
 | `ReplicaChoiceTest.TransientOverload*`, `UniformlySlowDisksMoveNoReads` and its expected failure | 0 of 24 | Unchanged |
 | `RepairTest.TransferFollowsDifference` | 0 of 60 | Unchanged. It measures 3.6 to 3.8% against its limit of 10% |
 | The 13 tests of `tests/simulation/latency`, with two expected failures | 0 of 12 | Unchanged |

@@ -125,9 +125,13 @@ TEST_P(DiskOverloadTest, StoppingNodeKeepsServingRarelyReadKeys) {
     return read_counter() - initial_count;
   };
   const double healthy_count = count_own_disk_reads();
+  // A core hands over its reads only if it gets 100 in the first 100 ms. The mean would be 115.
+  requests_per_second *= 2;
   cluster.terminate_node(kFaultyNode);
+  simulation.run_for(100ms);
+  requests_per_second /= 2;
   // The handover lasts 5 s, in which few of the keys that are not hot are read twice.
-  simulation.run_for(4500ms);
+  simulation.run_for(4400ms);
   const double final_count = count_own_disk_reads();
   fmt::print("disk reads: {} healthy, {} at the end of the handover\n", healthy_count, final_count);
   EXPECT_GT(final_count, healthy_count / 3);
