@@ -8,6 +8,10 @@
 namespace widecore {
 namespace {
 
+// These bound the capacity of the input buffer of a socket that does not read ahead.
+constexpr size_t kMaxCapacityRatio = 4;
+constexpr size_t kMaxSlackBytes = 1_KiB;
+
 std::unexpected<Error> make_socket_error(std::string_view operation, const SocketAddress& address,
                                          int error_number) {
   ErrorCode code = ErrorCode::connection_failed;
@@ -55,7 +59,16 @@ std::function<void()> AcceptedConnection::make_abort_function() const {
 
 bool Socket::InputAwaiter::await_ready() {
   // Moving the staged input resumes receiving, so it waits until the reader needs it.
-  if (stream.get_input_size() < min_bytes) stream.prepare_input();
+  const bool needs_input = stream.get_input_size() < min_bytes;
+  if (needs_input) stream.prepare_input();
+  // The input budget counts sizes, so a few unconsumed bytes must not retain a large capacity.
+  // A reader that is about to suspend elsewhere requests this with min_bytes = 0.
+  if ((needs_input || min_bytes == 0) && stream.is_read_ahead_disabled() &&
+      stream.input_.capacity() > kMaxCapacityRatio * stream.get_input_size() + kMaxSlackBytes) {
+    stream.input_ = ByteBuffer(stream.input_.view().substr(stream.consumed_bytes_));
+    stream.consumed_bytes_ = 0;
+    stream.account_input();
+  }
   return stream.get_input_size() >= min_bytes || !stream.can_receive();
 }
 

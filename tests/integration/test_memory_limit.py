@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from cassandra import InvalidRequest
@@ -14,6 +15,7 @@ from cassandra.cluster import Session
 from cassandra.query import BatchStatement, BatchType
 
 from faults.injection import pause_node
+from harness.certificates import write_secret
 from harness.cluster import (
     ClusterOptions,
     LocalCluster,
@@ -212,6 +214,34 @@ def test_large_startup_frames_without_a_login(
         if is_truncated:
             assert connections[0].read_frame().get_error_code() == OVERLOADED_ERROR
     check_peak_memory(node)
+
+
+@pytest.mark.parametrize("trigger", ["byte_after_frame", "pending_login", "byte_in_spare_buffer"])
+def test_buffers_of_large_handshake_frames_are_freed(
+    trigger: str, start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    settings = {"superuser_password_file": write_secret(tmp_path / "password", "password")}
+    [node] = start_cluster(ClusterOptions(1, 1, "64M", settings)).nodes
+    raise_descriptor_limit()
+    large_startup = make_startup_frame(OTHER="x" * 60_000)
+    with ExitStack() as stack:
+        for index in range(2000):
+            connection = stack.enter_context(RawConnection(node.address))
+            if trigger == "byte_after_frame":
+                connection.socket.sendall(large_startup.encode() + b"\x04")
+            elif trigger == "pending_login":
+                token = encode_bytes(f"\0admin\0{index}{'x' * 60_000}".encode())
+                frames = (make_startup_frame(), Frame(Opcode.AUTH_RESPONSE, token))
+                connection.socket.sendall(b"".join(frame.encode() for frame in frames))
+            else:
+                with RawConnection(node.address) as other:
+                    assert other.exchange_frame(large_startup).opcode == Opcode.AUTHENTICATE
+                    # The buffers of the request and of the response are both spare now.
+                    for idle in (connection, stack.enter_context(RawConnection(node.address))):
+                        idle.socket.sendall(b"\x04")
+                continue
+            assert connection.read_frame().opcode == Opcode.AUTHENTICATE
+        check_peak_memory(node)
 
 
 def test_idle_connections_that_have_read_a_large_value(node: Node) -> None:

@@ -107,7 +107,7 @@ void SocketStream::deliver_input(Bytes bytes) {
       awaited_bytes_ == 0 || get_input_size() >= awaited_bytes_ + kMaxStagedInputBytes;
   ByteBuffer& buffer = is_staged ? staged_input_ : input_;
   // A spare buffer may be much larger than `bytes`.
-  if (!is_over_budget()) spare_buffers.provide_storage(buffer);
+  if (!is_read_ahead_disabled()) spare_buffers.provide_storage(buffer);
   buffer.append(bytes);
   account_input();
   if (!is_staged && get_input_size() >= awaited_bytes_) wake_reader();

@@ -91,6 +91,8 @@ Task<> CqlConnection::read_frames(const PendingLogin& pending_login) {
       if (!co_await socket_.wait_for_input(header.body_size, get_client_deadline())) co_return;
       request->body.assign(socket_.get_input().substr(0, header.body_size));
       socket_.consume_input(header.body_size);
+      // This frees the socket's copy of the body while the request still has the permit.
+      if (!is_ready && !co_await socket_.wait_for_input(0)) co_return;
     } else {
       const ArrivalTracker::ReaderWait wait(arrivals_);
       Result<Semaphore::Permit> permit = co_await services_.frame_receiver.receive_body(
