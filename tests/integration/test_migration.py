@@ -212,6 +212,40 @@ def test_copy_refuses_only_a_value_above_the_size_limit_of_the_target(
     assert select_rows(target, "SELECT c FROM events") == [(0,), (1,)]
 
 
+def test_copy_skips_only_the_list_whose_elements_have_different_ttls(
+    session: Session, tmp_path: Path
+) -> None:
+    create_tables(session, "v int, mixed list<int>, uniform list<int>")
+    session.execute("INSERT INTO old (p, v, uniform) VALUES (1, 7, [8, 9])")
+    for ttl in (9000, 5000):
+        session.execute(f"UPDATE old USING TTL {ttl} SET mixed += [1] WHERE p = 1")
+    result = run_migrate(session, "copy", tmp_path)
+    assert result.returncode == 1 and select_rows(session, "SELECT * FROM new") == []
+    result = run_migrate(session, "copy", tmp_path, "--skip-unwritable")
+    assert select_rows(session, "SELECT p, v, mixed, uniform FROM new") == [(1, 7, None, [8, 9])]
+    assert result.returncode == 0 and 'row {"p": 1} has in column mixed a list' in result.stdout
+
+
+def test_copy_counts_the_cells_of_a_list_against_the_mutation_limit(
+    start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
+) -> None:
+    options = ClusterOptions(1, 1, "256M", {"max_frame_size": "2M"})
+    session = start_cluster(options).open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    create_tables(session, "v int, l list<int>")
+    append = session.prepare("UPDATE old SET v = 7, l += ? WHERE p = ?")
+    # Both lists fit a request, and the cells of both exceed its limit.
+    for p, part_count in ((0, 10), (1, 17)):
+        for _ in range(part_count):
+            session.execute(append, ([1] * 10_000, p))
+    result = run_migrate(session, "copy", tmp_path)
+    assert result.returncode == 1 and 'row {"p": 1} has in column l a list' in result.stderr
+    assert select_rows(session, "SELECT p FROM new") == []
+    assert run_migrate(session, "copy", tmp_path, "--skip-unwritable").returncode == 0
+    rows = select_rows(session, "SELECT p, v, l FROM new")
+    assert sorted(rows) == [(0, 7, [1] * 100_000), (1, 7, None)]
+
+
 def test_tombstones_of_copied_lists_raise_no_floor(
     start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
 ) -> None:
@@ -354,7 +388,7 @@ def test_copy_refuses_a_list_with_different_ttls(session: Session, tmp_path: Pat
     session.execute("UPDATE old USING TTL 5000 SET l += [1] WHERE p = 1")
     session.execute("UPDATE old SET l += [2] WHERE p = 1")
     result = run_migrate(session, "copy", tmp_path)
-    assert result.returncode == 1 and 'row {"p": 1} has a list whose elements' in result.stderr
+    assert result.returncode == 1 and 'row {"p": 1} has in column l a list whose' in result.stderr
     assert select_rows(session, "SELECT * FROM new") == []
 
 

@@ -15,11 +15,6 @@ constexpr int64_t kKeyOnlyTimestamp = 0;
 // With a lower gc_grace_seconds, what a copy writes could raise the target's floor before its end.
 constexpr int32_t kMinGraceSecondsWithoutHold = 864'000;
 
-bool has_mixed_ttls(const TimedValue& value) {
-  return std::ranges::any_of(value.element_times,
-                             [&](const ElementTime& time) { return time.ttl != value.ttl; });
-}
-
 // Reads the source through CQL, and adds the row markers that --row-markers asserts.
 class CopySource {
  public:
@@ -98,10 +93,6 @@ class CopySource {
 
   // Returns why `row` cannot be copied, or an empty string.
   std::string_view find_defect(const Row& row) const {
-    if (std::ranges::any_of(row.values, has_mixed_ttls)) {
-      return "has a list whose elements have different TTLs, which an assignment cannot write; use "
-             "`migrate import`, or assign the list again in the source";
-    }
     if (!row.values.empty()) return "";
     if (!options_.has_row_markers) {
       return "has only a primary key, so it has a row marker, contrary to --row-markers=none";

@@ -70,6 +70,7 @@ Task<Result<>> PurgeHold::request_hold() {
   if (!result) co_return std::unexpected(explain_failure(result.error()));
   // Release 0.4.0 reports no limits.
   limits_ = {result->value("max_write_bytes", limits_.max_write_bytes),
+             result->value("max_mutation_bytes", limits_.max_mutation_bytes),
              result->value("timestamp_floor", limits_.timestamp_floor)};
   // The local clock converts expiry times to TTLs, and the target's converts them back.
   const int64_t target_seconds = result->value("time", int64_t{0});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/encoding.h"
 #include "cli/migrate/key_normalization.h"
 #include "model/cql_value.h"
 #include "model/timestamp_floors.h"
@@ -15,6 +16,22 @@ using Kind = DataColumn::Kind;
 constexpr size_t kMaxPrintedRowCount = 100;
 // Bounds what a request or a mutation has besides its key and its value.
 constexpr size_t kMaxWriteOverheadBytes = 1_KiB;
+// The column id, flags and path of a list element's cell.
+constexpr size_t kMaxListCellOverheadBytes = 21;
+
+bool has_mixed_ttls(const TimedValue& value) {
+  return std::ranges::any_of(value.element_times,
+                             [&](const ElementTime& time) { return time.ttl != value.ttl; });
+}
+
+// Bounds the size of the cells that an assignment of `list` writes.
+size_t estimate_list_cell_bytes(Bytes list) {
+  size_t byte_count = 0;
+  for (const Bytes element : client::decode_collection(list)) {
+    byte_count += kMaxListCellOverheadBytes + get_varint_size(element.size()) + element.size();
+  }
+  return byte_count;
+}
 
 bool has_live_data(const Row& row) {
   return (row.marker && row.marker->ttl >= 0) || !row.defect.empty() ||
@@ -38,6 +55,8 @@ class RowValidator {
   }
 
   std::string remove_unwritable_data() {
+    std::erase_if(row_.values, std::bind_front(&RowValidator::remove_mixed_ttl_list, this));
+    if (!migration_.is_target_widecore) return std::move(defect_);
     if (row_.marker && remove_marker(*row_.marker)) row_.marker.reset();
     if (row_.deletion && remove_row_deletion(*row_.deletion)) row_.deletion.reset();
     std::erase_if(row_.values, std::bind_front(&RowValidator::remove_value, this));
@@ -51,6 +70,14 @@ class RowValidator {
     if (defect.empty()) return false;
     if (defect_.empty()) defect_ = std::move(defect);
     return true;
+  }
+
+  bool remove_mixed_ttl_list(const TimedValue& value) {
+    if (!has_mixed_ttls(value)) return false;
+    return record_defect(fmt::format(
+        "has in column {} a list whose elements have different TTLs, which an assignment cannot "
+        "write; use `migrate import`, or assign the list again in the source",
+        migration_.target_layout.data_columns[value.column_index].selector));
   }
 
   bool remove_marker(const RowMarker& marker) {
@@ -107,8 +134,8 @@ class RowValidator {
   }
 
   std::string check_value(const TimedValue& value) const {
-    const std::string& selector =
-        migration_.target_layout.data_columns[value.column_index].selector;
+    const DataColumn& column = migration_.target_layout.data_columns[value.column_index];
+    const std::string& selector = column.selector;
     const CqlType& type = migration_.target.get_value_type(value.column_index);
     const Result<> status =
         validate_value(value.list_position ? type.parameters[0] : type, value.value);
@@ -118,6 +145,15 @@ class RowValidator {
           "has {} bytes in column {}, and the target accepts {} in a write; raise its "
           "memory_per_core and max_frame_size",
           value.value.size(), selector, limits_.max_write_bytes);
+    }
+    if (column.kind == Kind::list && !value.list_position) {
+      const size_t cell_bytes = estimate_list_cell_bytes(value.value);
+      if (cell_bytes + overhead_bytes_ > limits_.max_mutation_bytes) {
+        return fmt::format(
+            "has in column {} a list that needs {} bytes, and the target accepts {} in a mutation; "
+            "use `migrate import`, or shorten the list",
+            selector, cell_bytes, limits_.max_mutation_bytes);
+      }
     }
     return check_floor(value.timestamp);
   }
@@ -151,7 +187,6 @@ std::string remove_unwritable_data(const Migration& migration, const TargetLimit
     clear_data(row);
     return std::string(defect);
   }
-  if (!migration.is_target_widecore) return "";
   return RowValidator(migration, limits, row).remove_unwritable_data();
 }
 

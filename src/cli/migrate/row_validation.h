@@ -6,7 +6,8 @@ namespace widecore::migrate {
 
 // What a node of a widecore target has reported.
 struct TargetLimits {
-  size_t max_write_bytes = SIZE_MAX;
+  size_t max_write_bytes = SIZE_MAX;  // It also respects the limit of a request.
+  size_t max_mutation_bytes = SIZE_MAX;
   int64_t timestamp_floor = INT64_MIN;
 };
 

@@ -72,9 +72,10 @@ Task<Result<Json>> execute_hold_purging(AdminCall& call) {
     CO_RETURN_IF_ERROR(co_await check_former_horizons(call.node, tables, *since_seconds));
   }
   // With these limits, `migrate` finds the rows that it cannot write.
+  const size_t max_mutation_bytes =
+      std::min(cql::QueryOptions().max_write_bytes, services.store->get_max_record_size());
   const size_t max_write_bytes =
-      std::min({call.node.get_configuration().max_frame_size.bytes,
-                cql::QueryOptions().max_write_bytes, services.store->get_max_record_size()});
+      std::min(call.node.get_configuration().max_frame_size.bytes, max_mutation_bytes);
   const auto metadata = services.cluster->get_metadata();
   Timestamp timestamp_floor = kMissingTimestamp;
   for (const auto& table : tables) {
@@ -84,6 +85,7 @@ Task<Result<Json>> execute_hold_purging(AdminCall& call) {
   co_return Json{{"tables", std::move(names)},
                  {"time", get_wall_seconds()},
                  {"max_write_bytes", max_write_bytes},
+                 {"max_mutation_bytes", max_mutation_bytes},
                  {"timestamp_floor", timestamp_floor}};
 }
 
