@@ -97,5 +97,17 @@ With the limit, no request timed out in these periods. The others were rejected 
 | Test | Target is met with |
 |---|---|
 | `NetworkShortageTest.KnownIssueThroughputCollapses` | The client limit, whose early rejections fail the test's control period |
+| `NetworkShortageTest.KnownIssueBandwidthReductionFailsAFeasibleRate` | Not tried with the prototypes |
 | `MultiReadShortageTest.KnownIssueHedgesExceedTheirBudget` | One node, no exemption, or the client limit |
 | `RpcTest.KnownIssueSendQueuesOfManyPeersExceedTheMemoryOfACore` | No prototype. No test shows the excess of resident memory itself |
+
+**400 lookups/s are not a safe control.** The first test once asserted that none fails at that rate, and unrelated commits broke it. These are the seeds of 40 in which a request failed within 2 s of the reduction of the bandwidth:
+
+| Lookups/s | Release 0.4.0 | Before release 0.5.0 |
+|---|---|---|
+| 300 | 0 | 0 |
+| 350 | 0 | 1 |
+| 375 | 6 | 8 |
+| 400 | 11 | 12 |
+
+So the control has 300/s, and the failures at 400/s have their own test. A wrong guess was that a random burst starts them: after 2 s at 300/s, 30 s at 400/s failed no request with any of 100 seeds. They need the sudden reduction.

@@ -126,21 +126,36 @@ class NetworkShortageFixture : public testing::Test {
 
 class NetworkShortageTest : public NetworkShortageFixture {
  protected:
+  // The requests per second whose mean traffic fits the limited bandwidth.
+  static constexpr double kFeasibleRate = 400;
+
   NetworkShortageTest() : NetworkShortageFixture(/*node_count=*/3, /*keys_per_request=*/1) {}
 };
 
 TEST_F(NetworkShortageTest, KnownIssueThroughputCollapses) {
   limit_bandwidth(210e3);
-  const Counts sustained = run_period(400, 2s);
+  ASSERT_EQ(run_period(300, 2s).failure_count, 0);
 
   run_period(1000, 2s);  // The queues fill.
   const Counts overloaded = run_period(1000, 2s);
   ASSERT_GT(overloaded.failure_count, 0);
   // The target of the scenario `bandwidth-shortage`.
-  // With some seeds, a burst starts the collapse already at the sustainable rate.
-  const bool keeps_throughput =
-      sustained.failure_count == 0 && overloaded.success_count >= 0.8 * sustained.success_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_throughput), "keeps_throughput");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(overloaded.success_count, 0.8 * kFeasibleRate * 2),
+                          "success_count");
+}
+
+// Only some reductions start a collapse, depending on the random sequence, so there are many.
+TEST_F(NetworkShortageTest, KnownIssueBandwidthReductionFailsAFeasibleRate) {
+  constexpr int kMaxReductionCount = 200;
+  int failure_count = 0;
+  for (int index = 0; index < kMaxReductionCount && failure_count == 0; ++index) {
+    ASSERT_EQ(run_period(100, 20s).failure_count, 0);
+    limit_bandwidth(210e3);
+    failure_count = run_period(kFeasibleRate, 2s).failure_count;
+    limit_bandwidth(1e9);
+    failure_count += run_period(100, 2 * kClientTimeout).failure_count;  // The queued requests end.
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 class MultiReadShortageTest : public NetworkShortageFixture {
