@@ -6,8 +6,9 @@ fails, there must be a hazard, and the target must be unchanged. `compare` takes
 
 import subprocess
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from random import Random
 from typing import Any
@@ -19,11 +20,10 @@ from cassandra.protocol import ErrorMessage
 
 from differential.cassandra_migration import Migration
 from harness.cluster import BINARY, LocalCluster, select_rows, wait_until
-from harness.migration import execute_statements, list_table_options
+from harness.migration import TTL_TOLERANCE_S, execute_statements, list_table_options
 
 MODES = ("import_under_dual_writes", "import_read_only", "copy_to_widecore", "copy_to_cassandra")
 PARTITION_COUNT = 60
-TTL_TOLERANCE_S = 10  # As in `compare`. A fault can delay a write.
 STATEMENT_COUNT = 900
 VALUE_COUNT = 3  # Of each clustering column and collection key.
 # Each type's literal, in which N stands for a number.
@@ -100,6 +100,14 @@ class Round:
             self.hazard = random.choice(hazards + ["exchanged_snapshots"] * self.is_import)
         self.fault = random.choice(["kill_command", "kill_node", "none"])
         self.first_timestamp = time.time_ns() // 1000 - 10**9
+        self.write_delays_s = [0.0]
+
+    @contextmanager
+    def measure_write_delay(self) -> Iterator[None]:
+        """Times a fault or a dual write. Either can postpone an expiry by its duration."""
+        start_time = time.monotonic()
+        yield
+        self.write_delays_s.append(time.monotonic() - start_time)
 
     def create_tables(self) -> None:
         if self.hazard == "further_key_field":
@@ -205,9 +213,9 @@ class Round:
         arguments = self.migration.list_import_arguments(snapshots)
         if not has_dual_writes:
             return [*arguments, "--source-is-read-only"], []
-        self.migration.execute_in_both(
-            *(text.replace("TTL 1 ", "TTL 9000 ") for text in expiring_writes)
-        )
+        for statement in expiring_writes:
+            with self.measure_write_delay():
+                self.migration.execute_in_both(statement.replace("TTL 1 ", "TTL 9000 "))
         return arguments, [] if self.hazard else self.generate_statements(timestamps)
 
     def run_command(self, arguments: list[str]) -> tuple[int, str]:
@@ -222,9 +230,10 @@ class Round:
                     if self.fault == "kill_command":
                         process.kill()
                     else:
-                        self.cluster.nodes[-1].kill_process()
-                        self.cluster.start_node(self.cluster.nodes[-1])
-                        self.cluster.nodes[-1].wait_until_recovered()
+                        with self.measure_write_delay():
+                            self.cluster.nodes[-1].kill_process()
+                            self.cluster.start_node(self.cluster.nodes[-1])
+                            self.cluster.nodes[-1].wait_until_recovered()
                 errors = process.stderr.read()
             if process.returncode == 0:
                 return 0, errors
@@ -252,7 +261,8 @@ class Round:
                 start_time = time.monotonic()
                 expected_rows = self.look_up_partition(self.source, number, function)
                 actual_rows = self.look_up_partition(self.target, number, function)
-                tolerance_s = TTL_TOLERANCE_S + time.monotonic() - start_time
+                lookup_duration_s = time.monotonic() - start_time
+                tolerance_s = TTL_TOLERANCE_S + max(self.write_delays_s) + lookup_duration_s
                 context = (self.mode, number, function, expected_rows, actual_rows)
                 assert len(expected_rows) == len(actual_rows), context
                 for expected_row, actual_row in zip(expected_rows, actual_rows, strict=True):
@@ -285,8 +295,9 @@ class Round:
         with ThreadPoolExecutor(1) as executor:
             command = executor.submit(self.run_command, arguments)
             for statement in dual_writes:
-                self.source.execute(statement)
-                repeat_until_success(self.target.execute, statement)
+                with self.measure_write_delay():
+                    self.source.execute(statement)
+                    repeat_until_success(self.target.execute, statement)
             exit_status, errors = command.result()
         if exit_status == 0:
             wait_for_short_ttls()

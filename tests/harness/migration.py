@@ -84,15 +84,22 @@ def list_ttls(session: Session) -> list[int]:
     ]
 
 
-def check_equal_events(source: Session, target: Session, min_row_count: int) -> None:
+def check_equal_events(
+    source: Session, target: Session, min_row_count: int, max_list_decrease: int = 0
+) -> None:
+    """The timestamps of a list in `target` may be lower by up to `max_list_decrease`."""
     query = (
         'SELECT p, a, b, c, s, tags, "Value", n, m, l, u, toJson(f), v, writetime(s),'
-        " writetime(tags), writetime(n), writetime(m), writetime(l), writetime(u.x), writetime(v)"
-        " FROM events"
+        ' writetime(tags), writetime(n), writetime(m), writetime(u.x), writetime(u."Y"),'
+        ' writetime(v), writetime("Value"), writetime(f), writetime(l) FROM events'
     )
-    expected_rows = select_rows(source, query)
+    expected_rows, actual_rows = select_rows(source, query), select_rows(target, query)
     assert len(expected_rows) >= min_row_count
-    assert select_rows(target, query) == expected_rows
+    assert [row[:-1] for row in actual_rows] == [row[:-1] for row in expected_rows]
+    for expected_row, actual_row in zip(expected_rows, actual_rows, strict=True):
+        if actual_row[-1] != expected_row[-1]:
+            for timestamps in zip(expected_row[-1], actual_row[-1], strict=True):
+                assert 0 <= timestamps[0] - timestamps[1] <= max_list_decrease
     start_time = time.monotonic()
     expected_ttls, actual_ttls = list_ttls(source), list_ttls(target)
     tolerance_s = TTL_TOLERANCE_S + time.monotonic() - start_time
@@ -111,18 +118,27 @@ def list_table_options(source: Session, target: Session, directory: Path) -> lis
 
 
 def run_interrupted_migration(*arguments: str) -> subprocess.CompletedProcess[str]:
-    """Kills the command once it has made progress, and runs it again to its end."""
+    """Kills the command once it has made progress, and runs it again to its end.
+
+    The result's stderr has the messages of both runs.
+    """
     command = [str(BINARY), "migrate", *arguments, "--page-size=3"]
     with subprocess.Popen(
         [*command, "--max-rows-per-second=80"], stderr=subprocess.PIPE, text=True
     ) as process:
         assert process.stderr is not None
-        progress = next(line for line in process.stderr if " s left" in line or "error" in line)
+        messages = ""
+        for progress in process.stderr:
+            messages += progress
+            if " s left" in progress or "error" in progress:
+                break
         process.kill()
+        messages += process.stderr.read()
     assert " s left" in progress
     result = run_widecore(*command[1:], "--max-rows-per-second=2000")
     resumed_percent = float(result.stderr.removeprefix("Resuming at ").partition("%")[0])
     assert resumed_percent >= float(progress.partition("%")[0])
+    result.stderr = messages + result.stderr
     return result
 
 
@@ -135,10 +151,15 @@ def check_interrupted_copy(source: Session, target: Session, directory: Path) ->
     execute_statements(source, generate_history(Random(0), partition_count, range(1000, 3000)))
     options = list_table_options(source, target, directory)
     copy_arguments = ("copy", *options, "--source-is-read-only", "--row-markers=all")
-    output = run_interrupted_migration(*copy_arguments).stdout
+    result = run_interrupted_migration(*copy_arguments)
     assert not (directory / "checkpoint").exists()
-    # The second copy restores such timestamps.
-    flags = ["--ignore-timestamps"] if "with slightly lower timestamps" in output else []
+    has_lowered_lists = "with slightly lower timestamps" in result.stdout
+    # The killed command is one earlier attempt, and each retry of either command is another.
+    max_decrease = 1 + result.stderr.count("Retrying after token") if has_lowered_lists else 0
+    check_equal_events(source, target, partition_count, max_decrease)
+    flags = ["--ignore-timestamps"] if has_lowered_lists else []
     assert " 0 differ, 0 changed" in run_widecore("migrate", "compare", *options, *flags).stdout
+    # The second copy restores the lowered timestamps.
     run_widecore("migrate", *copy_arguments)
     check_equal_events(source, target, min_row_count=partition_count)
+    assert " 0 differ, 0 changed" in run_widecore("migrate", "compare", *options).stdout
