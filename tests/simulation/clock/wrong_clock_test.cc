@@ -217,8 +217,11 @@ TEST_F(BackwardStepTest, OppositeErrorsWithinTheMarginReturnNoValue) {
   write_with_clock_error(10s - kMargin, fmt::format("TTL 1 AND TIMESTAMP {}", timestamp + 1));
   set_clock_error(0, 0s);
   set_floor(timestamp + 1);
-  for (int attempt = 0; attempt < 20 && !is_purged(0, "a"); ++attempt) purge_after(0s);
+  // A round confirms the floor three margins after its installation. Rounds are a minute apart.
+  const Duration deadline = simulation.get_elapsed_time() + 3 * kMargin + 1min;
+  while (!is_purged(0, "a") && simulation.get_elapsed_time() < deadline) purge_after(0s);
   ASSERT_TRUE(is_purged(0, "a"));
+  EXPECT_LE(simulation.get_elapsed_time(), deadline);
   restore_old_disk();
   EXPECT_THAT(select_values("a", 0, ConsistencyLevel::all), IsEmpty());
 }
