@@ -14,7 +14,10 @@ still discards purged rows as an automatic rebuild does. A source that restarts 
 then refused, which hid the real wait reason and failed `accept-data-loss` in five tests. The job now compares the source's boot id.
 
 **Cost.** Two of three replicas with damaged logs or state files used to recover by themselves, and now wait for the operator even if the third has everything: no node can
-know that. Corrupt blocks whose rows are known to be elsewhere still need no command.
+know that. Corrupt blocks whose rows are known to be elsewhere still need no command,
+[except beside a damaged replica](redundant-loss-waits-for-damaged-replica.md).
+
+**Open.** [An empty disk beside an old one](empty-witness-verifies-disk.md) is still rebuilt silently.
 
 **Tests.** `LostQuorumTest.*`. Two tests of `RecoveryTest`, one of `TwoReplicaReceiptTest`, `test_survivor_of_two_lost_disks_recovers_the_quorum` and the simulation's `concurrent_disk_losses` had required the silent rebuild. They now run the command, and
 check the data as before.

@@ -95,8 +95,7 @@ bool DiskLossInjector::has_recovered_data_and_vote(size_t node) const {
 }
 
 Result<> DiskLossInjector::inject_loss(FaultKind kind) {
-  if (has_corrupted_log_in_concurrent_losses_ ||
-      faults_.get_topology_operator().is_node_loss_pending())
+  if (!nodes_with_corrupted_log_.empty() || faults_.get_topology_operator().is_node_loss_pending())
     return {};
   if (kind == FaultKind::concurrent_disk_losses) return damage_several_disks();
   if (can_affect_other_nodes()) affected_node_ = random_.draw_below(settings_.core_counts.size());
@@ -366,11 +365,32 @@ Result<> DiskLossInjector::damage_several_disks() {
     // A majority of the metadata voters must keep their disks.
     for (const size_t node : damaged_nodes) damage_stopped_node(node, node == affected_node_);
   }
-  is_quorum_damaged_ = true;
+  damaged_nodes_ = {damaged_nodes.begin(), damaged_nodes.end()};
   Result<> outcome = wait_for_rebuilds(damaged_nodes);
   // A later restart may still find the damage of a log.
-  is_quorum_damaged_ = has_corrupted_log_in_concurrent_losses_;
+  damaged_nodes_ = nodes_with_corrupted_log_;
   return outcome;
+}
+
+bool DiskLossInjector::is_in_damaged_quorum(size_t node) const {
+  using convergence::Loss;
+  const auto get_losses = [this](size_t index) -> const auto& {
+    return cluster_.get_first_core(index).recovery->get_context().state.losses;
+  };
+  return std::ranges::any_of(get_losses(node), [&](const Loss& loss) {
+    const auto overlaps_loss = [&](const Loss& other) {
+      // Known issue: a replica with a redundant loss waits to pull from a damaged one, and is not
+      // intact until then. See PurgedDamageTest.KnownIssueRedundantLossWaitsForADamagedReplica.
+      return (!other.is_redundant || loss.is_damaged) && other.span.overlaps_span(loss.span) &&
+             (other.table_id == loss.table_id || other.table_id == Loss::kAllTables ||
+              loss.table_id == Loss::kAllTables);
+    };
+    const auto shares_loss = [&](size_t index) {
+      return std::ranges::any_of(get_losses(index), overlaps_loss);
+    };
+    return !loss.is_redundant &&
+           std::ranges::count_if(damaged_nodes_, shares_loss) > settings_.replication_factor / 2;
+  });
 }
 
 // The replicas cannot know that each write has survived, but the history check requires that.
@@ -379,12 +399,15 @@ void DiskLossInjector::accept_damaged_quorums() {
   const auto is_reachable = [this](size_t node) {
     return cluster_.is_serving(node) && cluster_.is_up_everywhere(node);
   };
-  if (!is_quorum_damaged_ || !std::ranges::all_of(nodes, is_reachable)) {
+  if (damaged_nodes_.empty() || !std::ranges::all_of(nodes, is_reachable) ||
+      !std::ranges::any_of(damaged_nodes_,
+                           std::bind_front(&DiskLossInjector::is_in_damaged_quorum, this))) {
     next_acceptance_time_ = simulation_.get_elapsed_time() + kAcceptancePeriod;
   }
   if (simulation_.get_elapsed_time() < next_acceptance_time_) return;
   next_acceptance_time_ = simulation_.get_elapsed_time() + kAcceptancePeriod;
-  for (const size_t node : nodes) {
+  for (const size_t node : damaged_nodes_) {
+    if (!is_in_damaged_quorum(node)) continue;
     convergence::RecoveryService& recovery = *cluster_.get_first_core(node).recovery;
     if (!recovery.get_status().wait_reason.starts_with(kDamagedQuorumWaitReason)) continue;
     log_info("the operator runs accept-data-loss on node{}", node);
@@ -406,7 +429,7 @@ void DiskLossInjector::damage_stopped_node(size_t node, bool may_wipe_disk) {
         server::get_metadata_directory(std::string(SimulatedCluster::kDataDirectory));
     const std::string corrupted_path = corrupt_random_byte(
         node, [&](std::string_view path) { return !path.starts_with(metadata_directory); });
-    has_corrupted_log_in_concurrent_losses_ |= corrupted_path.ends_with(".log");
+    if (corrupted_path.ends_with(".log")) nodes_with_corrupted_log_.insert(node);
   }
   cluster_.start_node(node);
 }
@@ -451,7 +474,7 @@ Result<> DiskLossInjector::settle_cluster() {
 }
 
 bool DiskLossInjector::wipe_old_disk_without_backlog() {
-  if (!last_loss_time_ || is_clone_running_ || has_corrupted_log_in_concurrent_losses_ ||
+  if (!last_loss_time_ || is_clone_running_ || !nodes_with_corrupted_log_.empty() ||
       !faults_.has_disk_fault_since(affected_node_, last_settle_time_) ||
       !cluster_.is_serving(affected_node_)) {
     return false;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "simulation/framework/simulated_cluster.h"
 #include "simulation/framework/workload.h"
@@ -64,7 +65,10 @@ class DiskLossInjector {
   Result<> damage_several_disks();
   void damage_stopped_node(size_t node, bool may_wipe_disk);
   Result<> wait_for_rebuilds(const std::vector<size_t>& nodes);
-  // Runs accept-data-loss on the nodes that wait because a quorum is damaged.
+  // Whether `node` has a non-redundant loss that overlaps losses of a quorum of `damaged_nodes_`.
+  // Those nodes must be serving.
+  bool is_in_damaged_quorum(size_t node) const;
+  // Runs accept-data-loss on the nodes that are in a damaged quorum and wait for that reason.
   void accept_damaged_quorums();
   bool has_recovered_data_and_vote(size_t node) const;
   // Restarts the nodes that exit while it waits.
@@ -86,12 +90,13 @@ class DiskLossInjector {
   Duration last_settle_time_{};
   bool has_corrupted_disk_ = false;
   bool is_clone_running_ = false;
-  bool is_quorum_damaged_ = false;  // During damage_several_disks().
+  // The targets of damage_several_disks() while it runs, and then `nodes_with_corrupted_log_`.
+  std::set<size_t> damaged_nodes_;
   Duration next_acceptance_time_{};
   bool may_have_undetected_corruption_ = false;
   // A scrub does not cover the commit log, whose damage a later restart may still report. With an
   // old disk on another node, that is a case for the operator, so no further loss follows.
-  bool has_corrupted_log_in_concurrent_losses_ = false;
+  std::set<size_t> nodes_with_corrupted_log_;  // By damage_several_disks().
 };
 
 }  // namespace widecore::simulation

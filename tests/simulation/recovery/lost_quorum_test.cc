@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "simulation/fixtures/purge_fixture.h"
 #include "simulation/fixtures/safety_fixture.h"
 
 namespace widecore::replication {
@@ -65,6 +68,96 @@ TEST_F(LostQuorumTest, OneEmptyReplicaIsRebuilt) {
   for (const size_t index : {0, 1}) start_node(index);
   for (const size_t index : {0, 1}) wait_for_recovery(index);
   EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 2), 0);
+}
+
+// Node 2 reboots, and node 1, the only witness of its writes of version 3, starts with an empty
+// disk.
+class EmptyWitnessTest : public LostQuorumTest {
+ protected:
+  void SetUp() override {
+    LostQuorumTest::SetUp();
+    simulation_.run_for(3s);
+    old_disk_ = machines_[2]->get_disk().take_snapshot();
+    write_all_keys(3, 1);
+    simulation_.run_for(3s);
+    wipe_node(1);
+    machines_[2]->cut_power();
+  }
+
+  // A read that fails, as during a wait for the operator, is not stale.
+  int count_stale_reads_after_restart() {
+    for (const size_t index : {0, 1, 2}) start_node(index);
+    simulation_.run_for(60s);
+    int stale_count = 0;
+    for (int key = 0; key < kKeyCount; ++key) {
+      const Result<std::string> partition = read_partition(0, key, ConsistencyLevel::quorum);
+      stale_count += partition && *partition != make_partition(key, 3);
+    }
+    return stale_count;
+  }
+
+  SimulatedDisk::Snapshot old_disk_;
+};
+
+TEST_F(EmptyWitnessTest, RebootedIntactDiskServesAllWrites) {
+  EXPECT_EQ(count_stale_reads_after_restart(), 0);
+  EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 3), 0);
+}
+
+// No node can distinguish this run from one with an intact disk and no writes of version 3.
+TEST_F(EmptyWitnessTest, KnownIssueRebootedOldDiskServesStaleReads) {
+  machines_[2]->get_disk().restore_snapshot(old_disk_);
+  const int stale_count = count_stale_reads_after_restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_count, 0), "stale_count");
+}
+
+// After a purge round, node 1 finds a corrupt block whose rows both other replicas have. Node 2 is
+// down at that time.
+class PurgedDamageTest : public PurgeFixture {
+ protected:
+  void SetUp() override {
+    PurgeFixture::SetUp();
+    write_to_all("INSERT INTO t (k, c, v) VALUES ('a', 0, 'live')");
+    advance_horizon("a");
+    simulation.run_for(10s);
+    cluster.get_machine(2).cut_power();
+    SimulatedDisk& disk = cluster.get_machine(1).get_disk();
+    for (const std::string& path : disk.list_files()) {
+      if (path.ends_with(".sst")) disk.corrupt_byte(path, 10);
+    }
+    ASSERT_OK(run_on_node(1, [](auto& node) { return node.store->scrub_sstables(); }));
+    simulation.run_for(3s);
+    const auto& losses = cluster.get_first_core(1).recovery->get_context().state.losses;
+    ASSERT_FALSE(losses.empty());
+    ASSERT_TRUE(std::ranges::all_of(losses, &convergence::Loss::is_redundant));
+  }
+
+  bool wait_for_recovery() {
+    return simulation.run_until(
+        [&] { return cluster.has_recovered(1) && cluster.has_recovered(2); }, 1min);
+  }
+};
+
+TEST_F(PurgedDamageTest, RedundantLossIsRebuiltFromIntactReplicas) {
+  start_nodes();
+  EXPECT_TRUE(wait_for_recovery());
+  EXPECT_THAT(select_values("a"), testing::ElementsAre("live"));
+}
+
+// Node 1 waits to pull from node 2, which waits for node 1 to be intact. Node 0 has every write.
+TEST_F(PurgedDamageTest, KnownIssueRedundantLossWaitsForADamagedReplica) {
+  cluster.get_machine(2).get_disk().corrupt_byte("/data/recovery_state", 14);
+  start_nodes();
+  const bool has_recovered = wait_for_recovery();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
+  EXPECT_THAT(cluster.get_first_core(1).recovery->get_status().wait_reason,
+              testing::HasSubstr("is recovering tokens"));
+  EXPECT_THAT(cluster.get_first_core(2).recovery->get_status().wait_reason,
+              testing::HasSubstr("too few replicas are intact"));
+
+  ASSERT_OK(run_on_node(2, [](auto& node) { return node.recovery->accept_data_loss(); }));
+  EXPECT_TRUE(wait_for_recovery());
+  EXPECT_THAT(select_values("a"), testing::ElementsAre("live"));
 }
 
 }  // namespace
