@@ -93,6 +93,14 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Renamed fields and legacy keys](design/user-type-keys.md)
 - [Batching writes, and other costs above the storage engine](design/write-batching.md)
 - [An explicit outcome of failed writes](design/write-outcome.md)
+- [The identity of a backup](design/backup-identity.md)
+- [Counter lineages](design/counter-lineages.md)
+- [Counter timestamps](design/counter-timestamps.md)
+- [The command that founds a cluster](design/founding-command.md)
+- [Position files that expire](design/position-file-expiry.md)
+- [Claims of restored tables](design/restore-claims.md)
+- [Unconfirmed copies](design/unconfirmed-copies.md)
+- [Whole logged batches in backups and snapshots](design/whole-batches-in-backups.md)
 
 ## Measurements and test campaigns
 

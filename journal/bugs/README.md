@@ -2,12 +2,47 @@
 
 Each entry describes a bug as it was understood at the time. The [known issues](../../docs/known-issues.md) list those that are still open.
 
+## Aliases
+
+- [A new field or column failed writes through an alias](aliases/added-field-fails-writes.md)
+- [A column that was dropped before the upgrade returns its values](aliases/column-dropped-before-upgrade.md)
+- [A completed batch was replayed into the next table](aliases/completed-batch-replayed.md)
+- [Completed batches made step 5 fail](aliases/completed-batches-block-removal.md)
+- [Step 1 beside a dead node stopped all writes through the alias](aliases/dead-node-blocks-added-table.md)
+- [A dropped column returned through an alias](aliases/dropped-column-returns.md)
+- [A fast clock destroyed live values in the added table](aliases/fast-clock-drops-values.md)
+- [A fast clock made an alias refuse all correct writes](aliases/fast-clock-removes-old-table.md)
+- [An oversized row blocked the replay of a whole batch](aliases/oversized-row-blocks-replay.md)
+- [A refresh halved the size limit of a logged batch](aliases/refresh-halves-batch-limit.md)
+- [The replay of a late batch hid live rows for a time](aliases/replay-hides-live-rows.md)
+- [The replay of a late batch overwrote loaded rows](aliases/replay-raises-copied-items.md)
+- [A switch lost the writes of another datacenter](aliases/switch-loses-other-datacenter.md)
+- [A switch lost writes at `ONE`](aliases/switch-loses-weak-write.md)
+- [A table that was added again returned deleted rows](aliases/table-added-again.md)
+- [Weak writes through an alias timed out in a datacenter without replicas](aliases/weak-write-without-local-replicas.md)
+
 ## Backup
 
+- [An abandoned job damaged a later backup of its name](backup/abandoned-job.md)
+- [A backup had parts of batches after an alias had removed a table](backup/alias-changed-during-backup.md)
+- [One archived backup broke `list`](backup/archived-backup-breaks-list.md)
 - [An intact backup from around the first purge round is incomplete](backup/backup-around-the-first-purge-round.md)
+- [A backup lacked the writes of another datacenter](backup/backup-omits-datacenter.md)
+- [A restore wrote a saved batch apart from its partition](backup/batch-restored-apart-from-partition.md)
+- [A backup has a batch without the writes that preceded it](backup/batch-without-earlier-writes.md)
 - [check-restore reported partial tables as complete](backup/check-restore-completeness.md)
+- [A column that was added during a backup was lost](backup/column-added-during-backup.md)
+- [Concurrent commands ruined a complete backup](backup/concurrent-creates.md)
+- [An `s3_config_file` with a byte order mark was refused](backup/config-byte-order-mark.md)
 - [A copy of a pending snapshot returned deleted rows](backup/copy-of-pending-snapshot.md)
 - [The automatic snapshot of a damaged disk revived deleted rows](backup/damaged-snapshot-revives-rows.md)
+- [The default restore took the backup of one table](backup/default-restore-takes-partial-backup.md)
+- [A deleted backup resumed under its remaining hold](backup/deleted-backup-resumes-under-its-hold.md)
+- [An erasure left deleted clustering keys in an automatic snapshot](backup/deleted-keys-in-automatic-snapshot.md)
+- [A snapshot has a value that was deleted before its start](backup/deleted-value-in-batch-file.md)
+- [A snapshot with a dot in its name is no base and no dependent](backup/dot-in-snapshot-name.md)
+- [A backup had the values of a dropped column](backup/dropped-column-in-backup.md)
+- [A failing backup did not end](backup/failing-backup-never-ends.md)
 - [A snapshot of 0.1.0 returned purged rows](backup/first-release-snapshot-skips-check.md)
 - [A restore returned purged rows after an upgrade that replaced the nodes](backup/first-write-after-replacing-nodes.md)
 - [A restore returned rows that were deleted before the upgrade, and purged after it](backup/first-write-dated-at-upgrade.md)
@@ -15,8 +50,17 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An incremental restore chose a base without data files](backup/incremental-restore-base.md)
 - [A hold that was learned from a peer hid a purge](backup/learned-hold-hides-purge.md)
 - [check-restore forgot an outdated or a corrupt snapshot](backup/lost-restore-receipts.md)
+- [A malformed S3 listing hung a command, or hid the latest backup](backup/malformed-s3-listing.md)
+- [One node without access to S3 blocked every backup](backup/node-without-s3.md)
+- [A reused name resumed the backup of a week earlier](backup/old-backup-resumes.md)
+- [A backup omitted the columns of a row above 127 MiB](backup/oversized-row.md)
+- [A restore claimed partitions that it had not written](backup/oversized-value-ends-restore.md)
+- [Backups and snapshots had parts of logged batches](backup/partial-logged-batches.md)
 - [A complete restore returned deleted data after a purge between its snapshots](backup/purge-between-snapshots.md)
+- [A disk loss prevented the resumption of a restore](backup/rebuild-prevents-resumption.md)
+- [A repeated restore mixed two backups](backup/repeated-restore-mixes-backups.md)
 - [A restart before the first purge round fails a restore](backup/restart-loses-creation-time.md)
+- [A restore could not create a valid table](backup/restore-cannot-create-valid-table.md)
 - [A restore omitted live columns, and filled a vector of another dimension](backup/restore-column-matching.md)
 - [A restore stayed complete after the loss of its rows](backup/restore-complete-after-data-loss.md)
 - [A restore stayed complete until its loss was accepted](backup/restore-complete-before-accepted-loss.md)
@@ -24,13 +68,29 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A restore deleted live values, and showed expired rows](backup/restore-deletes-expiring-values.md)
 - [A restore had the values of a statement without its nulls, or was falsely incomplete](backup/restore-half-statement.md)
 - [A restore into a live table returned purged rows](backup/restore-into-live-table.md)
+- [A restore overwrote a table that was in use](backup/restore-overwrites-table-in-use.md)
 - [A value at the size limit could not be restored](backup/restore-size-limit.md)
+- [A restored alias refused late writes](backup/restored-alias-refuses-late-writes.md)
+- [The rollback of a restored alias lost rows](backup/restored-alias-switches-between-different-tables.md)
+- [A resumed restore skipped the segments of an emptied node](backup/resumed-restore-skips-lost-segments.md)
+- [A resumed backup lacked objects or a selected table](backup/resumption-omits-data.md)
+- [Slow clocks shorten the retention of an automatic snapshot, and a hold](backup/slow-clocks-shorten-retention.md)
+- [A slow location never completed a large partition](backup/slow-transfer.md)
 - [An unverified keyspace made the automatic snapshots of others count as damaged](backup/snapshot-damaged-by-other-keyspace.md)
+- [A snapshot from a fast clock returned deleted rows](backup/snapshot-of-fast-clock.md)
 - [A snapshot held a part of a dropped column, or all of one that was dropped earlier](backup/snapshot-schema-changes.md)
+- [Snapshots that were taken together had different holds](backup/snapshots-with-different-holds.md)
 - [A stalled backup disk stops all writes](backup/stalled-backup-disk.md)
+- [A stalled backup directory blocked the exit](backup/stalled-location-blocks-exit.md)
+- [The status omitted a backup hold](backup/status-omits-backup-hold.md)
+- [One transient S3 error failed a backup](backup/transient-s3-errors.md)
 - [TRUNCATE and DROP kept no snapshot](backup/truncate-without-snapshot.md)
+- [The batch log of another keyspace prevented a backup](backup/unrelated-batch-log-prevents-backup.md)
 - [A rebuild from unverified replicas invalidates a restore](backup/unverified-sources-invalidate-restore.md)
 - [An automatic snapshot was not written beside a dead replica](backup/unwritten-automatic-snapshot.md)
+- [S3 uploads had no checksum](backup/upload-without-checksum.md)
+- [`verify` omitted damaged objects](backup/verify-omits-damaged-objects.md)
+- [A wrong clock hid the latest backup](backup/wrong-clock-hides-latest-backup.md)
 
 ## Batches
 
@@ -39,12 +99,15 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A logged batch stayed partial while another datacenter was down](batches/batch-in-datacenter-outage.md)
 - [A batch from a superseded disk stayed partial](batches/batch-on-returning-disk.md)
 - [A batch replay aborted a node during an upgrade and a join](batches/batch-replay-without-target.md)
+- [`DROP KEYSPACE` left batches partial in another keyspace](batches/drop-keyspace-leaves-partial-batch.md)
+- [Large logged batches stayed partial for over a minute](batches/large-batch-replay-is-slow.md)
 - [A pull, or a repair of two replicas, split a batch on a small partition](batches/pull-splits-batch.md)
 - [A scan showed a part of a batch on a small partition](batches/scan-splits-batch.md)
 - [A pipelined USE moved the rest of a batch to another keyspace](batches/use-splits-batch.md)
 
 ## Clients
 
+- [An abandoned copy of a write arrives after a schema change (open for stock drivers)](clients/abandoned-copy-after-schema-change.md)
 - [A Node.js client that sent only batches kept an earlier field name](clients/batch-keeps-earlier-field-name.md)
 - [A prepared `SELECT *` of the C++ client returned another column on Cassandra](clients/client-wildcard-on-cassandra.md)
 - [The C++ client wrote to another cluster](clients/client-writes-to-foreign-cluster.md)
@@ -74,6 +137,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A restart during a brief backward step delays purging](clocks/restart-during-backward-step-delays-purging.md)
 - [A member that was down during an upgrade confirmed a clock step](clocks/returning-member-confirms-step.md)
 - [A member that was down during a simultaneous upgrade confirms a step (open)](clocks/simultaneous-upgrade-confirms-step.md)
+- [Slewed clocks purged live values](clocks/slewed-clocks-purge-live-values.md)
 - [A step of all clocks refused writes for a second](clocks/step-of-all-clocks-refuses-writes.md)
 - [A clock step after reset-purge-fence was trusted at once](clocks/step-trusted-after-fence-reset.md)
 - [An upgrade beside a down member adopted the time of one fast peer](clocks/upgrade-adopts-time-of-fast-peer.md)
@@ -85,21 +149,45 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A large log record stopped a change of the core count](core-count/core-change-large-record.md)
 - [A change of the core count without space could not be undone](core-count/core-change-without-space.md)
 - [An emptied store was imported as intact during a change of the core count](core-count/emptied-retired-store.md)
+- [A change of `cores` dropped the flushed backlog](core-count/flushed-backlog-counts-as-lost.md)
 - [An interrupted change of the core count fills the disk](core-count/interrupted-core-change-fills-disk.md)
 - [A retired store without its log was imported as intact](core-count/lost-log-of-retired-store.md)
 - [A new store that was lost during a change of the core count served as intact](core-count/lost-new-store-during-core-change.md)
 - [Voters with a new core count do not start beside a dead one](core-count/new-core-count-beside-dead-voter.md)
 - [A node serves empty after the loss of a whole retired generation](core-count/removed-generation.md)
 
+## Counters
+
+- [A deletion removed a part of a counter batch](counters/deletion-splits-batch.md)
+- [Python's cassandra-driver counted increments twice](counters/driver-repeats-increment.md)
+- [A failed log write blocked the increments of a core](counters/failed-log-blocks-increments.md)
+- [A deletion from a fast client disabled the deletions of other rows](counters/future-deletion-spreads.md)
+- [An increment after a successful deletion was lost](counters/increment-after-deletion.md)
+- [A counter deletion did not keep its timestamp](counters/limited-deletion-timestamp.md)
+- [The manual let a quorum read of a counter go back](counters/read-goes-back.md)
+- [A restore after a return to disk images hid new increments](counters/restore-after-disk-images.md)
+- [A restore into a rebuilt cluster hid new increments](counters/restore-into-rebuilt-cluster.md)
+- [One restore disabled the check for deletions in a counter table](counters/restore-skips-deletion-check.md)
+- [A restore returned a part of a counter batch](counters/restore-splits-batch.md)
+- [A restored deletion removed later increments](counters/restored-deletion.md)
+- [A restore of a later snapshot added none of its increments](counters/restores-of-different-depths.md)
+- [A leader with a slow clock folded a part of a batch](counters/slow-leader-folds.md)
+- [Deleted rows made a static counter grow after each start](counters/static-counter-grows-after-start.md)
+- [A static counter counted once for a statement on several rows](counters/static-counter-of-several-rows.md)
+- [`c = c - 30 + 10` subtracted 40](counters/subtraction-chain.md)
+
 ## CQL
 
 - [An append to many rows moved server timestamps into the future](cql/appends-advance-timestamps.md)
 - [Some literals and JSON values differed from Cassandra's](cql/cassandra-literal-forms.md)
 - [Two lists with one timestamp became a list that nobody wrote](cql/concatenated-lists.md)
+- [`DESCRIBE ALIASES` failed in cqlsh](cql/describe-aliases-in-cqlsh.md)
 - [uuid() and now() repeated, and had no order](cql/generated-uuids.md)
+- [`IN` omitted a partition whose decimal key equals another](cql/in-omits-equal-decimal-key.md)
 - [An isolated non-replica fails Node.js requests that bind a user type](cql/isolated-non-replica-fails-prepare.md)
 - [A column that is named like a keyword changed statement ids](cql/keyword-changes-statement-id.md)
 - [A write that waited in a socket is dated 0.1 s late (open)](cql/late-arrival-time.md)
+- [The move of legacy keys tore large partitions, and lost the columns of huge rows](cql/legacy-key-move-tears-partition.md)
 - [One literal blocked logins and the exit for minutes](cql/long-compilation.md)
 - [A deleted range split the read of a small partition](cql/markers-split-small-read.md)
 - [ALTER TYPE aborted the nodes that were reading the type](cql/newer-user-type-aborts-reader.md)
@@ -139,6 +227,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Erasure on a decommissioned node reported a topology change](erasure/erasure-on-removed-node.md)
 - [An erasure skipped two kinds of automatic snapshot](erasure/erasure-skips-snapshots.md)
 - [A node that missed an erasure's notice streamed deleted values](erasure/missed-erasure-notice.md)
+- [A removed set element survives an erasure (open)](erasure/removed-set-element.md)
 
 ## Metadata
 
@@ -147,6 +236,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A cancelled removal had already ended the waits for the node](metadata/cancelled-removal-ends-waits.md)
 - [A copied data directory formed a second quorum](metadata/copy-second-quorum.md)
 - [A cut-off node made gocql drop the healthy nodes](metadata/cut-off-node-reports-peers-down.md)
+- [Emptied seeds founded a second cluster](metadata/emptied-seeds-found-a-second-cluster.md)
 - [A removal that failed after its check forked the metadata log](metadata/failed-removal-forks-log.md)
 - [A rolled-back founder without its `metadata` file forked the log](metadata/founder-without-metadata.md)
 - [Four nodes kept four voters](metadata/four-voters.md)
@@ -155,6 +245,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A rolled-back voter forked the metadata log](metadata/metadata-fork.md)
 - [A moved node does not vote for a candidate of 0.2.0](metadata/moved-node-ignores-earlier-release.md)
 - [Moved nodes recommended a removal that none of them accepted](metadata/moved-survivors-refuse-removal.md)
+- [Cloned nodes and their originals kept serving after the partition](metadata/originals-keep-serving-beside-their-copies.md)
 - [Removed nodes delayed the end of a partition](metadata/probes-of-removed-nodes.md)
 - [A quorum recovery gave contradictory advice about a member with an earlier release](metadata/recovery-advice-for-an-old-member.md)
 - [A refused removal ended the wait for the node](metadata/refused-removal-ends-wait.md)
@@ -171,21 +262,37 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Migration
 
+- [A resumed compare trusted a run with weaker flags](migration/checkpoint-of-weaker-run.md)
 - [`migrate compare` saves little progress if partition keys are unsorted](migration/compare-checkpoint-with-unsorted-keys.md)
+- [Compare missed the TTL of a list element](migration/compare-of-list-elements.md)
 - [`migrate compare` reported correctly copied rows as different](migration/compare-of-unsorted-collections.md)
+- [A copy raised its target's timestamp floor and could not finish](migration/copy-raises-floor.md)
+- [A copy to Cassandra duplicated lists after a timeout](migration/delayed-list-assignment.md)
+- [An import accepted another node's snapshot](migration/exchanged-snapshots.md)
 - [migrate compare succeeded without comparing](migration/finished-migration-checkpoint.md)
+- [An import deleted a value whose TTL a dual write had extended](migration/import-deletes-refreshed-value.md)
+- [An import kept one in 16 list elements of a conditional write](migration/import-of-conditional-lists.md)
+- [An import could not reach a cluster with TLS on only some ports](migration/import-with-tls-on-some-ports.md)
+- [Copy stored masks as values](migration/masked-columns.md)
 - [A second migrate copy duplicated list elements](migration/migration-duplicates-lists.md)
 - [migrate copy made permanent rows expire](migration/migration-expires-rows.md)
 - [A migration retried a page that was too large](migration/migration-of-an-oversized-page.md)
 - [`migrate` failed for wide tables, and advised discarding timestamps](migration/migration-of-wide-tables.md)
 - [migrate copy resumed into a truncated table](migration/migration-resumes-after-truncate.md)
 - [migrate exchanged fields, or omitted a column](migration/migration-schema-mismatch.md)
+- [Copy and compare skipped rows with a null clustering value](migration/null-clustering-values.md)
+- [Migrated rows could not be found if the key type had a further field](migration/partition-key-type-with-further-field.md)
+- [A killed import left its SSTable reader running](migration/reader-outlives-import.md)
+- [One row that widecore refuses stopped an import midway](migration/unwritable-rows.md)
 
 ## Operations
 
+- [An alert fired for successful requests, and none for refused writes](operations/alerts-miss-failures.md)
+- [A blank configuration file resets the reloadable settings](operations/blank-configuration-file.md)
 - [An early SIGHUP killed a node](operations/early-hangup-signal.md)
 - [A power loss emptied the files of a local cluster](operations/launcher-files-not-durable.md)
 - [A write that waited for a slow peer was counted under `other`](operations/lease-wait-not-attributed.md)
+- [The Dockerfile could not install the package](operations/package-fails-in-container.md)
 - [check-ready passed while the node refused all writes](operations/ready-without-log.md)
 - [scrub reported no corruption after it had found some](operations/scrub-count.md)
 - [`system.size_estimates` counted partitions many times](operations/size-estimates.md)
@@ -196,24 +303,29 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Overload
 
+- [A short burst left all cache misses late during a disk overload](overload/burst-inflates-read-depth.md)
 - [The peer of a closed connection could stay blocked in a write for 107 s](overload/close-with-full-window.md)
 - [Concurrent IN queries exhausted the memory](overload/concurrent-in-reads.md)
 - [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)
 - [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
-- [The client took a core without latency samples for the fastest](overload/unmeasured-core-seems-fastest.md)
-- [A saturated network collapses throughput, and multiplies hedges (open)](overload/saturated-network.md)
+- [Peers ignored their cached copies while a restarted node loaded its cache](overload/peers-bypass-their-copies-after-a-restart.md)
 - [A node crashed after it closed a client's connection](overload/sample-of-closed-socket.md)
+- [A saturated network collapses throughput, and multiplies hedges (open)](overload/saturated-network.md)
 - [Slow readers delayed small writes of other clients](overload/slow-readers-block-writes.md)
 - [A few slow statements stopped all requests of a core](overload/slow-statements-block-lookups.md)
 - [The C++ client moved reads when all disks became slow](overload/uniform-slowness-moves-reads.md)
+- [The client took a core without latency samples for the fastest](overload/unmeasured-core-seems-fastest.md)
 
 ## Purging
 
 - [`compact` skipped purgeable tombstones while a node was down](purging/compact-skips-tombstones.md)
 - [Deleted rows of large partitions kept their space](purging/deleted-rows-keep-their-space.md)
 - [One down node stops purging everywhere (open)](purging/down-node-stops-purging.md)
+- [An estimated floor trusted a grace period that 0.2.0 had raised](purging/estimated-floor-trusts-grace-period.md)
 - [A few expired values or dropped columns stayed in SSTables for ever](purging/few-expired-values-stay.md)
+- [The floor rose after `max_write_age_seconds` was raised](purging/floor-of-earlier-write-age.md)
 - [Copies of a new keyspace's rows were refused](purging/new-keyspace-purge-epoch.md)
+- [An older write became visible after a newer cell had expired and been purged](purging/older-write-beats-purged-expired-cell.md)
 - [An upgrade of all nodes of 0.1.0 at once delays purging](purging/simultaneous-upgrade-delays-purging.md)
 - [Reads of a large partition timed out for ever after a purge round](purging/skipped-tombstones-above-the-floor.md)
 - [An upgrade during a topology change delays purging (open)](purging/upgrade-during-join-delays-purging.md)
@@ -224,6 +336,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A witness that had been down verified a rolled-back disk](recovery/absent-witness-verifies-disk.md)
 - [A blocked save stopped a witness's observations](recovery/blocked-save-stops-observations.md)
 - [A disk copy from before the detection of a rollback passed as intact](recovery/copy-from-before-a-detected-rollback.md)
+- [A crash during a move made the node's only disk count as superseded](recovery/crash-during-claim-supersedes-disk.md)
 - [Recovery discarded the last copies of LOCAL_QUORUM writes](recovery/discard-ignores-local-quorum.md)
 - [Recovery discarded the last copies of writes at ONE](recovery/discard-loses-writes-at-one.md)
 - [A node exits once after a restore of a disk that an empty one had replaced](recovery/exit-of-a-copy-from-before-an-empty-disk.md)
@@ -231,15 +344,24 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Intact nodes declared a total loss after 32 restarts](recovery/false-loss-after-many-restarts.md)
 - [A rebuilt node declared all of its ranges damaged again](recovery/false-loss-after-rebuild.md)
 - [Two faults of a witness's disk keep a restarted peer from serving](recovery/faulty-witness-disk-blocks-restart.md)
+- [A hidden position file of 0.4.0 vouched for an old disk](recovery/hidden-position-file-of-earlier-release.md)
+- [A position file in another mount namespace vouched for an old disk](recovery/hidden-position-file.md)
 - [Witnesses without the evidence verified a rolled-back disk](recovery/incomplete-witness-verifies-disk.md)
 - [The simulation gave a new member the disk of a removed one](recovery/injected-disk-of-removed-member.md)
+- [Two lost disks were rebuilt silently from a stale replica](recovery/lost-quorum-is-rebuilt-silently.md)
 - [The rebuild of an old disk discarded writes from after its return](recovery/old-disk-discards-later-writes.md)
+- [An old disk that returned during a topology change revived deleted rows](recovery/old-disk-regains-a-range.md)
 - [An old disk that started with a slow clock discarded later writes](recovery/old-disk-with-slow-clock-discards-later-writes.md)
+- [The old machine serves stale reads after a confirmed move](recovery/old-machine-after-a-confirmed-move.md)
 - [A restarted node waits for a frozen source of dropped writes](recovery/pull-awaits-down-source.md)
 - [A decommission held core 0 of each gaining node for seconds](recovery/quadratic-loss-list.md)
 - [A rebuild ignored a replica whose removal was then cancelled](recovery/rebuild-during-cancelled-removal.md)
+- [A replaced machine took its identity back](recovery/replaced-machine-takes-identity-back.md)
 - [Beside a dead node, a crash just after a partition blocks the restart](recovery/restart-after-partition-waits.md)
 - [Two restarted replicas wait for a full one (open)](recovery/restart-beside-full-replica-that-cannot-replay.md)
+- [A node that had lost a copied partition served before its repair](recovery/rollback-after-a-partition-copy.md)
+- [An old disk lost the rows of a pull, and its witnesses trusted it](recovery/rollback-after-a-pull.md)
+- [An old disk hid the large partitions that its node had restored](recovery/rollback-of-the-source-of-a-partition.md)
 - [A second restart during a removal waits for the other datacenter (open)](recovery/second-restart-during-removal.md)
 - [An old disk discards later writes beside a 0.2.0 peer that started with a slow clock](recovery/slow-old-peer-discards-later-writes.md)
 - [A recovery after a suspension is slow, and reported an outdated wait reason](recovery/slow-recovery-after-a-suspension.md)
@@ -247,10 +369,10 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A witness with a stalled disk passes a rollback of the last second](recovery/stalled-witness-passes-rollback.md)
 - [A witness that was up but could not replay kept a restarted node from serving](recovery/unreachable-witness-blocks-restart.md)
 - [During an upgrade, the rebuild of an old disk discarded later writes](recovery/upgraded-old-disk-backdates-writes.md)
+- [The waiver of a joined node came too late or too early](recovery/waiver-of-a-joined-node.md)
 - [A witness that cannot read its log keeps a restarted peer from serving](recovery/witness-cannot-read-log.md)
 - [A returning witness did not inherit the observation of a dead node](recovery/witness-inherits-no-observation.md)
 - [A witness with one frozen core keeps a restarted peer from serving](recovery/witness-with-frozen-core.md)
-- [The waiver of a joined node came too late or too early](recovery/waiver-of-a-joined-node.md)
 
 ## Repair
 
@@ -280,8 +402,10 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Schema
 
+- [A series of `ALTER TABLE` statements timed out the writes of a distant node](schema/continuous-alters-starve-writes.md)
 - [A cut-off node failed requests for a new table as Invalid](schema/cut-off-node-answers-invalid.md)
 - [A cut-off node refused the values of a newer schema as Invalid](schema/cut-off-node-refuses-values.md)
+- [A delayed `TRUNCATE` without a timestamp discarded later writes](schema/delayed-statement-without-timestamp.md)
 - [Upgraded nodes executed schema changes that are unsafe beside 0.1.0](schema/drop-beside-first-release.md)
 - [The C++ client reported a dropped column as `invalid_argument`](schema/dropped-column-error-code.md)
 - [A keyspace creator's fast clock blocks other clients' DROP and TRUNCATE](schema/fast-keyspace-creator-blocks-drops.md)
@@ -305,20 +429,25 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Security
 
+- [A delayed role statement undoes a revocation](security/delayed-role-statement.md)
 - [A dropped superuser created itself again](security/dropped-role-changes-schema.md)
 - [A dropped role prepared statements and received events](security/dropped-role-prepares.md)
+- [Reloads could not replace an expired authority](security/expired-authority.md)
+- [An empty flag discarded the next one](security/flag-without-a-value.md)
+- [Clients without a login exhausted memory with large handshake frames](security/large-handshake-frames.md)
 - [Any 401 response got the superuser's password](security/password-after-any-401.md)
 - [Password changes blocked logins](security/password-changes-block-logins.md)
 - [A TLS key that every user could read was accepted](security/public-tls-key.md)
+- [A dropped role read and deleted through a paused or cut-off node](security/revocation-misses-a-node.md)
 - [A new cluster secret needed an outage](security/secret-change-needs-outage.md)
 - [A session outlived its password](security/session-outlives-password.md)
 - [A TLS reconnection storm stopped all logins](security/tls-reconnection-storm.md)
 - [Idle connections failed writes and silenced the probes](security/unauthenticated-connections.md)
 - [Clients without credentials exceeded the memory budget](security/unread-handshake-output.md)
+- [A reload installed a certificate that no client could use](security/unusable-certificate-key.md)
 
 ## Storage
 
-- [Read views waited behind new reads](storage/views-wait-behind-new-reads.md)
 - [The row cache parsed compressed bytes as a header](storage/compressed-cache-header.md)
 - [The files of failed manifest writes could keep the disk full](storage/failed-commits-fill-disk.md)
 - [A failed commit log write ended the process](storage/failed-log-write.md)
@@ -334,6 +463,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A flush stayed slow while writes waited for it](storage/stale-flush-urgency.md)
 - [Tier merges could still starve purging](storage/tier-merges-starve-purging.md)
 - [An unreadable sector in a state file stopped the node or its peers](storage/unreadable-state-file.md)
+- [Read views waited behind new reads](storage/views-wait-behind-new-reads.md)
 
 ## Topology
 
@@ -345,6 +475,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A dead datacenter could not be removed if two keyspaces used it](topology/dead-datacenter-of-two-keyspaces.md)
 - [A decommission left fewer nodes than the factor](topology/decommission-below-factor.md)
 - [The decommission of a drained node never ended](topology/drained-node-decommission.md)
+- [The fences of two gaining nodes failed a forwarded read](topology/fences-fail-a-forwarded-read.md)
 - [A former replica kept deleted rows](topology/former-replica-keeps-rows.md)
 - [The handover counted a resumed node that had copied nothing](topology/handover-counts-resumed-node.md)
 - [The handover took a dropped backlog for a delivered one](topology/handover-ignores-repair-marks.md)
