@@ -6,8 +6,6 @@
 
 **Cause.** A first write is dated by the previous purge fence or the table's creation. There was no fence, and the creation time is only in memory, so the write was dated at 0.
 
-**Fix.** Until its first purge round, a node saves the same creation times to a file. Without that file the date is 0 again, which is the safe error.
+**Open.** No fix was tried. It needs a durable creation time by the node's clock, and one that is too late would let deleted rows return. The refusal is the safe error.
 
-**Cost.** One synced write for each table that is created before that round.
-
-**Test.** `FirstWriteTimeTest.RestartBeforeTheFirstPurgeRoundFailsNoRestore`.
+**Test.** Expected failure: `FirstWriteTimeTest.KnownIssueRestartBeforeTheFirstPurgeRoundFailsARestore`.

@@ -1,11 +1,9 @@
 #pragma once
 
 #include <map>
-#include <string>
 #include <vector>
 
 #include "convergence/purge/purge_state.h"
-#include "runtime/synchronization.h"
 #include "runtime/task.h"
 
 namespace widecore {
@@ -25,13 +23,7 @@ inline constexpr uint16_t kFirstWriteFeatureLevel = 4;
 class FirstWriteTracker {
  public:
   // `stores` is by core id.
-  FirstWriteTracker(std::vector<storage::Store*> stores, std::string creation_times_path)
-      : stores_(std::move(stores)), creation_times_path_(std::move(creation_times_path)) {}
-
-  // Before the first purge round, only its creation dates the writes of a table. A failure of
-  // these two only makes the dates earlier.
-  Task<> load_creation_times();
-  Task<> save_creation_times();
+  explicit FirstWriteTracker(std::vector<storage::Store*> stores) : stores_(std::move(stores)) {}
 
   // The tables that `schema` adds have no write from before `time`.
   void record_new_tables(const Schema& old_schema, const Schema& schema, WallSeconds time);
@@ -47,9 +39,7 @@ class FirstWriteTracker {
 
  private:
   const std::vector<storage::Store*> stores_;
-  const std::string creation_times_path_;
-  Semaphore save_mutex_{1};
-  // Of the existing tables that were created during this run of the process, or were loaded.
+  // Of the existing tables that were created during this run of the process.
   std::map<TableId, WallSeconds> creation_times_;
 };
 
