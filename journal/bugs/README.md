@@ -273,6 +273,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An import deleted a value whose TTL a dual write had extended](migration/import-deletes-refreshed-value.md)
 - [An import kept one in 16 list elements of a conditional write](migration/import-of-conditional-lists.md)
 - [An import could not reach a cluster with TLS on only some ports](migration/import-with-tls-on-some-ports.md)
+- [A large list passed the check of `copy`, and then stopped it midway](migration/large-list-stops-copy.md)
 - [Copy stored masks as values](migration/masked-columns.md)
 - [A second migrate copy duplicated list elements](migration/migration-duplicates-lists.md)
 - [migrate copy made permanent rows expire](migration/migration-expires-rows.md)
@@ -283,6 +284,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Copy and compare skipped rows with a null clustering value](migration/null-clustering-values.md)
 - [Migrated rows could not be found if the key type had a further field](migration/partition-key-type-with-further-field.md)
 - [A killed import left its SSTable reader running](migration/reader-outlives-import.md)
+- [`copy --skip-unwritable` omitted a whole row because of one list](migration/skipped-list-omits-its-row.md)
 - [One row that widecore refuses stopped an import midway](migration/unwritable-rows.md)
 
 ## Operations
@@ -339,6 +341,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A crash during a move made the node's only disk count as superseded](recovery/crash-during-claim-supersedes-disk.md)
 - [Recovery discarded the last copies of LOCAL_QUORUM writes](recovery/discard-ignores-local-quorum.md)
 - [Recovery discarded the last copies of writes at ONE](recovery/discard-loses-writes-at-one.md)
+- [A witness with an empty disk verifies a rolled-back one (open)](recovery/empty-witness-verifies-disk.md)
 - [A node exits once after a restore of a disk that an empty one had replaced](recovery/exit-of-a-copy-from-before-an-empty-disk.md)
 - [A run on a full disk made the next start count as a rollback](recovery/false-loss-after-full-disk-boot.md)
 - [Intact nodes declared a total loss after 32 restarts](recovery/false-loss-after-many-restarts.md)
@@ -356,6 +359,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A restarted node waits for a frozen source of dropped writes](recovery/pull-awaits-down-source.md)
 - [A decommission held core 0 of each gaining node for seconds](recovery/quadratic-loss-list.md)
 - [A rebuild ignored a replica whose removal was then cancelled](recovery/rebuild-during-cancelled-removal.md)
+- [A replica with a corrupt block and a damaged one wait for each other (open)](recovery/redundant-loss-waits-for-damaged-replica.md)
 - [A replaced machine took its identity back](recovery/replaced-machine-takes-identity-back.md)
 - [Beside a dead node, a crash just after a partition blocks the restart](recovery/restart-after-partition-waits.md)
 - [Two restarted replicas wait for a full one (open)](recovery/restart-beside-full-replica-that-cannot-replay.md)
@@ -429,6 +433,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Security
 
+- [One more byte retained the buffer of a large handshake frame](security/buffers-of-handshake-frames.md)
 - [A delayed role statement undoes a revocation](security/delayed-role-statement.md)
 - [A dropped superuser created itself again](security/dropped-role-changes-schema.md)
 - [A dropped role prepared statements and received events](security/dropped-role-prepares.md)

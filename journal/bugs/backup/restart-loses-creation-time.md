@@ -9,3 +9,6 @@
 **Open.** No fix was tried. It needs a durable creation time by the node's clock, and one that is too late would let deleted rows return. The refusal is the safe error.
 
 **Test.** Expected failure: `FirstWriteTimeTest.KnownIssueRestartBeforeTheFirstPurgeRoundFailsARestore`.
+
+**An attempt that was withdrawn.** The commit "Keep the creation times of tables until the first purge round" fixes this, and the next one reverts it. Its file write shifted the simulated schedule, so that
+`DiskOverloadTest.SlowDeviceDelaysFewRequests` (10 and 16 late writes, against a limit of 10) and `CoreCountTest.PowerLossAtAnyTimeLosesNothing` (too few interruptions) failed. Both depend on their seed, and must be fixed first.
