@@ -26,3 +26,6 @@ bytes in both cases. Of the listed drivers, only the Rust driver sends no timest
 **Gaps of the first version.** An independent model that attacked the fix found two more losses. A delayed statement *with* a timestamp discarded the writes after a repetition *without* one. And a delayed
 `default_time_to_live = 3` overrode a later reset, so 100 of 100 later rows expired. Entries without a timestamp now count for every statement, and default TTLs and replication changes are recorded too. Between two of those
 that both have timestamps, the later one wins. `RENAME` and the other options are not ordered, because their delay discards nothing.
+
+A further independent model found what that costs without timestamps: through a pool, `DROP TABLE IF EXISTS`, `CREATE TABLE` and then a default TTL is refused, and so is `CREATE ROLE` after `DROP ROLE IF EXISTS`. The node sees the same
+bytes as for the delayed statements, so the refusals stay, and the Rust driver needs its timestamp generator.
