@@ -331,3 +331,14 @@ The first two rows are of 0.4.0, and the others of 0.3.0 unless marked.
 
 The last 16,000 seeds of 0.4.0 had one failure, seed 116495 of `4f3df4c1`. A node had moved and returned, and then started from an image from before both moves while its peers were down.
 It later learned its own newer address claim, took that for another process, and exited. That is safe, and a second start succeeds, so it was left as a known issue.
+
+## Failures in the sweeps of 0.5.0
+
+**Seed 2098 of `05c591b6`: a mistake in the simulation.** A node left the cluster, was started again, and correctly refused to start.
+The list of allowed exits had only the message of a node that learns of its removal from its peers. It now has both, and the seed passes.
+
+**A rollback that is reported after 18 s: no stale read.** In a seed with topology changes and disk losses, a node returned to an image that was 0.3 s old.
+Only a joining node had observed it in that time (log sequence 469; the two other replicas had at most 424), and the joining node was then down.
+The node served no read of the cold keys for 16 s, until both other replicas had replayed the lost writes. Its store then had each of those keys that was checked, including all eight of the lost 0.3 s.
+When the joining node returned, it reported the later position, and the node began a copy that it did not need. The simulation had just wiped a second disk, so that copy waited for `accept-data-loss`, and the seed failed.
+The simulation still counts a node as recovered before a joining witness has checked it.

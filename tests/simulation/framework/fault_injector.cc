@@ -29,9 +29,11 @@ int get_max_count_per_seed(FaultKind kind) {
   return kind == table_change ? 6 : std::numeric_limits<int>::max();
 }
 
-// A node is refused if it has been removed, or if the node that it replaces still seems up.
+// A node is refused if it has been removed, or if the node that it replaces still seems up. It
+// learns of its removal from its peers, or from its stored metadata when it starts again.
 bool is_topology_refusal(std::string_view exit_message) {
   return exit_message.contains("this node has been removed from the cluster") ||
+         exit_message.contains("belongs to no member of its cluster: the node has been removed") ||
          exit_message.contains("the node to replace is up");
 }
 
