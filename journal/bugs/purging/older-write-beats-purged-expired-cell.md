@@ -24,5 +24,6 @@ Cells that earlier releases have purged left no record. They are covered once th
 **Tests.** `LateWriteTest.ExpiredCellHidesAnOlderWriteUntilTheFloorRefusesIt`, and the seeds with late writes, which now use TTLs. `PartialPurgeTest` stores its late write directly, because a client's is refused.
 
 **A regression of the first version.** An independent model upgraded an insert-only table with TTLs and version numbers as timestamps. The expiry of version 1000 raised the floor, and version 1 of every new key was then refused for good.
-The cost table had assumed that such tables set `max_write_age_seconds`, but without deletions they never had to. Expiring cells with timestamps before 2000 now get buckets that no floor reaches, so their keys stay instead.
+The cost table had assumed that such tables set `max_write_age_seconds`, but without deletions they never had to. Expiring cells with timestamps below 10^9 now get buckets that no floor reaches, so their keys stay instead.
 The test is `TimestampFloorTest.ExpiredCellWithAVersionNumberRaisesNoFloor`. During the upgrade, each repair copies the expired keys that 0.4.0 has purged again.
+The first threshold was the year 2000 in microseconds. A further model showed that this also kept the keys of tables with timestamps in milliseconds or seconds for ever (`ExpiredCellWithATimestampInSecondsIsPurged`).

@@ -8,9 +8,10 @@
 namespace widecore::storage {
 namespace {
 
-// The year 2000. A lower timestamp is a version number, which does not grow with time across keys.
-// Its expiry raises no floor, because that would refuse the first version of every new key.
-constexpr Timestamp kMinClockTimestamp = 946'684'800'000'000;
+// Unix times in any unit exceed this. A lower timestamp is a version number, which does not grow
+// with time across keys. Its expiry raises no floor, because that would refuse the first version of
+// every new key.
+constexpr Timestamp kMinClockTimestamp = 1'000'000'000;
 
 }  // namespace
 

@@ -127,6 +127,12 @@ TEST_F(TimestampFloorTest, ExpiredCellWithAVersionNumberRaisesNoFloor) {
   EXPECT_THAT(select_values("b"), ElementsAre("value"));
 }
 
+TEST_F(TimestampFloorTest, ExpiredCellWithATimestampInSecondsIsPurged) {
+  write_to_all("INSERT INTO t (k, c, v) VALUES ('a', 0, 'x') USING TTL 1 AND TIMESTAMP 1700000000");
+  simulation.run_for(3s);
+  EXPECT_TRUE(try_purge());
+}
+
 TEST_F(TimestampFloorTest, DeletionBelowTheFloorIsAccepted) {
   write_to_all(format_insert("b", 1));
   delete_partition(start_time_);
