@@ -447,7 +447,7 @@ def test_purge_hold_protects_the_deletions_after_the_snapshots(
         migration.execute_in_both("DELETE FROM events WHERE p = 1")
         node.run_admin_command("flush", *login_options)
         # Without a hold, the timestamp floor has risen by then, and compaction uses it.
-        min_horizon = time.time() + 10
+        min_horizon = time.time() + 10 * SHORT_PURGE_MARGIN_S
         wait_until(
             lambda: (
                 0

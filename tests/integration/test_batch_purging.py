@@ -56,7 +56,7 @@ def test_timed_out_batches_complete_after_an_outage_and_a_repair(
         with suppress(Unavailable):
             session.execute(f"DELETE FROM t WHERE p = {key}")
             live_keys.remove(key)
-    time.sleep(2 * SHORT_PURGE_MARGIN_S + 3)  # For the rounds of the ranges that are up.
+    time.sleep(5 * SHORT_PURGE_MARGIN_S)  # For the rounds of the ranges that are up.
 
     for node in stopped_nodes:
         cluster.start_node(node)
