@@ -31,14 +31,13 @@ std::vector<uint64_t> list_target_hashes(const SchemaChange& change) {
       hashes.push_back(hash_values(target, column));
     }
     if (sets_default_ttl(change)) hashes.push_back(hash_values(target, std::string(), target));
-  } else if (std::holds_alternative<AlterKeyspace>(change)) {
-    hashes.push_back(hash_values(target, std::string()));
   } else if (const auto* alias = std::get_if<AlterAlias>(&change)) {
     // The steps of one refresh differ in their tables, so none repeats another.
     uint64_t hash = hash_values(target);
     for (const QualifiedName& table : alias->tables) hash = hash_values(hash, table.name);
     hashes.push_back(hash);
-  } else if (std::holds_alternative<TruncateTable>(change)) {
+  } else if (std::holds_alternative<TruncateTable>(change) ||
+             std::holds_alternative<AlterKeyspace>(change)) {
     hashes.push_back(hash_values(target, std::string()));
   } else {
     hashes.push_back(hash_values(target));
