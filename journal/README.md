@@ -130,6 +130,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [The full outage on 0.4.0](measurements/full-outage-of-0.4.0.md)
 - [Soak](measurements/soak.md)
 - [The load of the survivors after a failure](measurements/failover-load.md)
+- [What the fixes of 0.5.0 cost the main job](measurements/cost-of-the-fixes-of-0.5.0.md)
 
 ## Bugs
 

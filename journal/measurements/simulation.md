@@ -342,3 +342,5 @@ Only a joining node had observed it in that time (log sequence 469; the two othe
 The node served no read of the cold keys for 16 s, until both other replicas had replayed the lost writes. Its store then had each of those keys that was checked, including all eight of the lost 0.3 s.
 When the joining node returned, it reported the later position, and the node began a copy that it did not need. The simulation had just wiped a second disk, so that copy waited for `accept-data-loss`, and the seed failed.
 The simulation still counts a node as recovered before a joining witness has checked it.
+
+**Seed 6684 of `85efcfc1`: a mistake in the simulation, not fixed.** The simulated operator tracks only its last command. A cancellation ended while an earlier `decommission` was still being repeated, so the scenario took the topology for settled, and the node then left as requested.
