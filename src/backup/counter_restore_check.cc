@@ -3,10 +3,14 @@
 #include "backup/backup_context.h"
 #include "backup/replica_retries.h"
 #include "backup/restore_ledger.h"
+#include "backup/snapshot_horizons.h"
 #include "backup/snapshot_reader.h"
 #include "backup/table_selection.h"
+#include "base/checksum.h"
 #include "cluster/cluster_service.h"
+#include "model/features.h"
 #include "model/partition_transform.h"
+#include "model/table_definition.h"
 #include "replication/coordinator.h"
 #include "runtime/unix_time.h"
 #include "storage/table_archive.h"
@@ -16,38 +20,41 @@ namespace {
 
 constexpr Duration kReadTimeout = 10s;
 
-// Restored tombstones have negative timestamps, and do not count.
-bool has_deletion_before(Bytes partition, Timestamp limit) {
-  bool is_found = false;
-  const auto inspect_timestamp = [&](Timestamp timestamp) {
-    is_found |= timestamp >= 0 && timestamp < limit;
-  };
+// Calls `inspect_item(timestamp, is_deletion)` for each cell and tombstone of `partition`.
+void inspect_items(Bytes partition, absl::FunctionRef<void(Timestamp, bool)> inspect_item) {
   const auto inspect_cell = [&](Cell& cell) {
-    if (cell.is_deleted) inspect_timestamp(cell.liveness.timestamp);
+    inspect_item(cell.liveness.timestamp, cell.is_deleted);
     return false;
   };
   const auto inspect_tombstone = [&](Tombstone tombstone) {
-    inspect_timestamp(tombstone.timestamp);
+    if (tombstone) inspect_item(tombstone.timestamp, true);
     return Tombstone();
   };
   transform_partition(parse_partition(partition),
                       {inspect_cell, inspect_tombstone, [](Liveness) { return Liveness(); }});
+}
+
+// Restored tombstones have negative timestamps, and do not count.
+bool has_deletion_before(Bytes partition, Timestamp limit) {
+  bool is_found = false;
+  inspect_items(partition, [&](Timestamp timestamp, bool is_deletion) {
+    is_found |= is_deletion && timestamp >= 0 && timestamp < limit;
+  });
+  return is_found;
+}
+
+bool has_unlowered_item(Bytes partition) {
+  bool is_found = false;
+  inspect_items(partition, [&](Timestamp timestamp, bool) { is_found |= timestamp >= 0; });
   return is_found;
 }
 
 // Returns how often the lowest timestamp of `partition` was lowered, or 2 if it was more often.
 size_t count_restores(Bytes partition) {
   Timestamp min_timestamp = 0;
-  const auto inspect_cell = [&](Cell& cell) {
-    min_timestamp = std::min(min_timestamp, cell.liveness.timestamp);
-    return false;
-  };
-  const auto inspect_tombstone = [&](Tombstone tombstone) {
-    if (tombstone) min_timestamp = std::min(min_timestamp, tombstone.timestamp);
-    return Tombstone();
-  };
-  transform_partition(parse_partition(partition),
-                      {inspect_cell, inspect_tombstone, [](Liveness) { return Liveness(); }});
+  inspect_items(partition, [&](Timestamp timestamp, bool) {
+    min_timestamp = std::min(min_timestamp, timestamp);
+  });
   if (min_timestamp < -kCounterTimestampShift) return 2;
   return min_timestamp < 0 ? 1 : 0;
 }
@@ -95,7 +102,104 @@ Task<Result<bool>> search_table(const BackupServices& services, const TableSchem
   }
 }
 
-// Returns whether the snapshot's table `source_id` has data from a restore of another table.
+// What the receipts record about the restores into one target.
+struct EarlierRestores {
+  // No other source has restored data there, and this one has passed the check for nested restores.
+  bool has_only_same_source = false;
+  bool has_unlowered_timestamps = false;
+  bool has_complete_receipts = false;  // See CounterEvidence.
+  uint64_t other_receipts_hash = 0;
+  Timestamp max_start_time = kMissingTimestamp;  // Of the backups with lowered timestamps.
+};
+
+Task<Result<EarlierRestores>> collect_earlier_restores(const BackupServices& services,
+                                                       RestoreLedger& ledger,
+                                                       const RestoreTarget& target) {
+  CO_ASSIGN_OR_RETURN(const ClusterReceipts collected, co_await ledger.collect_receipts());
+  const Uuid own_cluster_id = services.cluster.get_metadata()->get_topology().cluster_id;
+  const uint64_t source_hash = compute_source_hash(target.origin, target.source->table_id);
+  EarlierRestores restores;
+  std::set<std::optional<uint64_t>> void_hashes;  // Of the receipts of the same source.
+  std::set<std::tuple<uint64_t, TableId, bool>> other_receipts;
+  for (const RestoreReceipt& receipt : collected.receipts) {
+    const SnapshotOrigin* origin = receipt.origin ? &*receipt.origin : nullptr;
+    for (const RestoredTable& table : receipt.tables) {
+      if (table.target_id != target.table->table_id) continue;
+      restores.has_complete_receipts |=
+          table.lowers_timestamps || table.counter_evidence.has_complete_receipts;
+      if (!table.lowers_timestamps) {
+        restores.has_unlowered_timestamps |=
+            table.source_id != table.target_id || (origin && origin->cluster_id != own_cluster_id);
+        continue;
+      }
+      if (origin) {
+        restores.max_start_time = std::max(restores.max_start_time, origin->start_microseconds);
+      }
+      if (compute_source_hash(origin, table.source_id) == source_hash) {
+        void_hashes.insert(table.counter_evidence.void_receipts_hash);
+      } else {
+        other_receipts.emplace(origin ? origin->compute_snapshot_id() : 0, table.source_id,
+                               table.is_finished);
+      }
+    }
+  }
+  restores.other_receipts_hash = compute_hash(serialize(other_receipts));
+  restores.has_only_same_source = other_receipts.empty()
+                                      ? !void_hashes.empty()
+                                      : void_hashes.contains(restores.other_receipts_hash);
+  co_return restores;
+}
+
+// `has_purge_hold` must have been read before the call, since a receipt precedes its hold.
+Task<Result<CounterEvidence>> check_target_sources(const BackupServices& services,
+                                                   RestoreLedger& ledger,
+                                                   const RestoreTarget& target, bool has_purge_hold,
+                                                   const RestoredDataSearch& search_source) {
+  CO_ASSIGN_OR_RETURN(EarlierRestores restores,
+                      co_await collect_earlier_restores(services, ledger, target));
+  // The hold is the only trace of a cluster restore by release 0.4.0.
+  const bool has_complete_receipts = !has_purge_hold || restores.has_complete_receipts;
+  if (!target.converter.lowers_timestamps()) co_return CounterEvidence{has_complete_receipts};
+  if (!has_complete_receipts && !restores.has_unlowered_timestamps) {
+    CO_ASSIGN_OR_RETURN(restores.has_unlowered_timestamps,
+                        co_await search_table(services, *target.table, has_unlowered_item));
+  }
+  if (restores.has_unlowered_timestamps) {
+    co_return make_error(
+        ErrorCode::conflict,
+        "nothing was restored: counter table {} has data that was restored before feature level "
+        "6, which would hide the increments of this backup; TRUNCATE it first, or restore both "
+        "this backup and a new one of that table --into a new table",
+        format_table_name(*target.table));
+  }
+  if (restores.has_only_same_source) co_return CounterEvidence{true, restores.other_receipts_hash};
+
+  size_t restore_count = 0;
+  const auto is_restored_twice = [&](Bytes part) {
+    restore_count = std::max(restore_count, count_restores(part));
+    return restore_count > 1;
+  };
+  CO_RETURN_IF_ERROR(co_await search_table(services, *target.table, is_restored_twice));
+  if (restore_count == 0) co_return CounterEvidence{true, restores.other_receipts_hash};
+  if (restore_count == 1) {
+    CO_ASSIGN_OR_RETURN(const bool has_restored_data, co_await search_source(target));
+    if (!has_restored_data) co_return CounterEvidence{true};
+  }
+  // The scan may have found the data of a concurrent restore of another node's snapshot.
+  CO_ASSIGN_OR_RETURN(restores, co_await collect_earlier_restores(services, ledger, target));
+  if (restores.has_only_same_source) co_return CounterEvidence{true, restores.other_receipts_hash};
+  co_return make_error(
+      ErrorCode::conflict,
+      "nothing was restored: counter table {} has data from another backup, and one of the two "
+      "backups contains restored data itself, so the older one could hide the increments of the "
+      "newer one; TRUNCATE the table first, or restore --into a new table",
+      format_table_name(*target.table));
+}
+
+}  // namespace
+
+bool has_restored_counters(Bytes partition) { return count_restores(partition) > 0; }
+
 Task<Result<bool>> find_restored_data(const std::vector<Snapshot>& chain, TableId source_id,
                                       ProgressCounter& progress) {
   const SnapshotManifest& manifest = chain[0].manifest;
@@ -104,14 +208,15 @@ Task<Result<bool>> find_restored_data(const std::vector<Snapshot>& chain, TableI
     while (true) {
       CO_ASSIGN_OR_RETURN(const auto part, co_await reader.read_next_part());
       if (!part) break;
-      if (part->table_id == source_id && count_restores(part->partition.data) > 0) co_return true;
+      if (part->table_id == source_id && has_restored_counters(part->partition.data))
+        co_return true;
       co_await yield_if_needed();
     }
   }
   bool is_found = false;
   const auto inspect_part = [&](PartitionKey, Bytes part, PositionRange) -> Task<Result<>> {
     CO_RETURN_IF_ERROR(validate_partition(part));
-    is_found |= count_restores(part) > 0;
+    is_found |= has_restored_counters(part);
     co_await progress.add_bytes(part.size());
     co_return Result<>();
   };
@@ -123,100 +228,31 @@ Task<Result<bool>> find_restored_data(const std::vector<Snapshot>& chain, TableI
   co_return is_found;
 }
 
-// What the receipts record about the restores of other tables into one target.
-struct EarlierRestores {
-  bool has_same_source = false;
-  bool has_other_source = false;
-  bool has_unlowered_timestamps = false;
-  Timestamp max_start_time = kMissingTimestamp;  // Of the snapshots with lowered timestamps.
-
-  bool has_only_same_source() const { return has_same_source && !has_other_source; }
-};
-
-std::optional<Uuid> find_cluster_id(const SnapshotOrigin* origin) {
-  return origin == nullptr ? std::nullopt : std::optional(origin->cluster_id);
-}
-
-Task<Result<EarlierRestores>> collect_earlier_restores(const BackupServices& services,
+Task<Result<CounterEvidenceMap>> check_counter_sources(BackupContext& context,
                                                        RestoreLedger& ledger,
-                                                       const RestoreTarget& target) {
-  CO_ASSIGN_OR_RETURN(const ClusterReceipts collected, co_await ledger.collect_receipts());
-  const Uuid own_cluster_id = services.cluster.get_metadata()->get_topology().cluster_id;
-  EarlierRestores restores;
-  for (const RestoreReceipt& receipt : collected.receipts) {
-    const auto cluster_id = find_cluster_id(receipt.origin ? &*receipt.origin : nullptr);
-    for (const RestoredTable& table : receipt.tables) {
-      if (table.target_id != target.table->table_id) continue;
-      if (!table.lowers_timestamps) {
-        restores.has_unlowered_timestamps |= table.source_id != table.target_id ||
-                                             cluster_id.value_or(own_cluster_id) != own_cluster_id;
-        continue;
-      }
-      if (receipt.origin) {
-        restores.max_start_time =
-            std::max(restores.max_start_time, receipt.origin->start_microseconds);
-      }
-      if (table.source_id == target.source->table_id &&
-          cluster_id == find_cluster_id(target.origin)) {
-        restores.has_same_source = true;
-      } else {
-        restores.has_other_source = true;
-      }
-    }
-  }
-  co_return restores;
-}
-
-// Returns whether the target would have restored data of two sources, and one of them has restored
-// data itself.
-Task<Result<bool>> find_nested_restore(const BackupServices& services,
-                                       const std::vector<Snapshot>& chain,
-                                       const RestoreTarget& target, ProgressCounter& progress) {
-  size_t restore_count = 0;
-  const auto is_restored_twice = [&](Bytes part) {
-    restore_count = std::max(restore_count, count_restores(part));
-    return restore_count > 1;
-  };
-  CO_RETURN_IF_ERROR(co_await search_table(services, *target.table, is_restored_twice));
-  if (restore_count != 1) co_return restore_count > 1;
-  co_return co_await find_restored_data(chain, target.source->table_id, progress);
-}
-
-}  // namespace
-
-Task<Result<>> check_counter_sources(BackupContext& context, RestoreLedger& ledger,
-                                     const std::vector<Snapshot>& chain,
-                                     const RestoreTargets& targets,
-                                     ProgressListener report_progress) {
+                                                       const RestoreTargets& targets,
+                                                       RestoredDataSearch search_source) {
   const BackupServices& services = context.get_services();
-  ProgressCounter progress(std::move(report_progress));
+  CounterEvidenceMap evidence;
+  TableList tables;
   for (const auto& [source_id, target] : targets) {
-    if (!target.converter.lowers_timestamps()) continue;
-    CO_ASSIGN_OR_RETURN(EarlierRestores restores,
-                        co_await collect_earlier_restores(services, ledger, target));
-    if (restores.has_unlowered_timestamps) {
-      co_return make_error(
-          ErrorCode::conflict,
-          "nothing was restored: counter table {} has data that was restored before feature level "
-          "6, which would hide the increments of this snapshot; TRUNCATE it first, or restore both "
-          "this snapshot and a new one of that table --into a new table",
-          format_table_name(*target.table));
-    }
-    if (restores.has_only_same_source()) continue;
-    CO_ASSIGN_OR_RETURN(const bool has_nested_restore,
-                        co_await find_nested_restore(services, chain, target, progress));
-    if (!has_nested_restore) continue;
-    // The scan may have found the data of a concurrent restore of another node's snapshot.
-    CO_ASSIGN_OR_RETURN(restores, co_await collect_earlier_restores(services, ledger, target));
-    if (restores.has_only_same_source()) continue;
-    co_return make_error(
-        ErrorCode::conflict,
-        "nothing was restored: counter table {} has data from another backup, and one of the two "
-        "backups contains restored data itself, so the older one could hide the increments of the "
-        "newer one; TRUNCATE the table first, or restore --into a new table",
-        format_table_name(*target.table));
+    if (is_counter_table(*target.table)) tables.push_back(target.table);
   }
-  co_return Result<>();
+  if (tables.empty() || !is_feature_enabled(services.cluster.get_metadata()->get_schema(),
+                                            Feature::counter_restores)) {
+    co_return evidence;
+  }
+  CO_ASSIGN_OR_RETURN(const convergence::PurgeState state, co_await call_replicas_with_retries([&] {
+                        return fetch_purge_state(context, tables);
+                      }));
+  for (const auto& [source_id, target] : targets) {
+    if (!is_counter_table(*target.table)) continue;
+    const TableId table_id = target.table->table_id;
+    CO_ASSIGN_OR_RETURN(evidence[table_id], co_await check_target_sources(
+                                                services, ledger, target,
+                                                state.has_hold_time(table_id), search_source));
+  }
+  co_return evidence;
 }
 
 Task<Result<>> check_counter_deletions(BackupContext& context, RestoreLedger& ledger,

@@ -228,7 +228,7 @@ class FileRestorer {
 };
 
 RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTargets& targets,
-                            bool is_finished) {
+                            const CounterEvidenceMap& counter_evidence, bool is_finished) {
   RestoreReceipt receipt{manifest.origin};
   for (const auto& [source_id, target] : targets) {
     RestoredTable& table = receipt.tables.emplace_back(
@@ -239,6 +239,9 @@ RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTarge
                       .next_source_column_id = target.source->next_column_id,
                       .source_legacy_key_stage = target.source->legacy_key_stage,
                       .lowers_timestamps = target.converter.lowers_timestamps()});
+    if (counter_evidence.contains(table.target_id)) {
+      table.counter_evidence = counter_evidence.at(table.target_id);
+    }
     for (const ColumnSchema& column : target.source->columns) {
       if (column.is_primary_key()) continue;
       const ColumnSchema* target_column = target.table->find_column(column.name);
@@ -273,21 +276,28 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
                       match_tables(manifest, metadata->get_schema(),
                                    is_from_this_cluster(manifest, *metadata), request, summary));
   for (const Snapshot& part : chain) CO_RETURN_IF_ERROR(co_await check_data_files(part));
-  CO_RETURN_IF_ERROR(
-      co_await check_counter_sources(context, ledger, chain, targets, request.report_progress));
+  CO_ASSIGN_OR_RETURN(const CounterRestoreLocks::Guard counter_locks,
+                      co_await ledger.get_counter_locks().lock_targets(targets));
+  ProgressCounter search_progress(request.report_progress);
+  const auto search_source = [&](const RestoreTarget& target) {
+    return find_restored_data(chain, target.source->table_id, search_progress);
+  };
+  CO_ASSIGN_OR_RETURN(const CounterEvidenceMap counter_evidence,
+                      co_await check_counter_sources(context, ledger, targets, search_source));
   if (!request.allows_purged_deletions) {
     CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(context, targets, summary.targets));
     CO_RETURN_IF_ERROR(check_snapshot_kept_deletions(targets));
     CO_RETURN_IF_ERROR(co_await check_counter_deletions(context, ledger, manifest, targets));
   }
 
-  CO_RETURN_IF_ERROR(co_await ledger.record_receipt(make_receipt(manifest, targets, false)));
+  CO_RETURN_IF_ERROR(
+      co_await ledger.record_receipt(make_receipt(manifest, targets, counter_evidence, false)));
   CO_ASSIGN_OR_RETURN(const WallSeconds min_expiry,
                       co_await hold_purging(context, summary.targets));
   CO_RETURN_IF_ERROR(
       co_await raise_timestamp_floors(context, manifest, targets, context.purge_margin));
   ProgressCounter progress(request.report_progress);
-  RestoreReceipt receipt = make_receipt(manifest, targets, true);
+  RestoreReceipt receipt = make_receipt(manifest, targets, counter_evidence, true);
   co_await ledger.add_earlier_losses(receipt);
   RestorePhase phase = RestorePhase::partitions;
   const auto restore_core_files = [&]() -> Task<Result<RestoreOmissions>> {

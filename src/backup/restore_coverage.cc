@@ -296,6 +296,7 @@ Task<std::vector<RestoreCoverage>> compute_coverage(std::span<const RestoreRecei
   std::map<std::pair<Uuid, TableId>, std::vector<Contribution>> contributions_by_source;
   bool has_unknown_source = false;
   for (const RestoreReceipt& receipt : receipts) {
+    if (receipt.is_cluster_backup) continue;
     for (const RestoredTable& table : receipt.tables) {
       if (table.target_id != target.table_id) continue;
       const std::optional<SnapshotOrigin>& origin = receipt.origin;

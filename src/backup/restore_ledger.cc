@@ -23,7 +23,7 @@ using TokenSpans = std::vector<storage::TokenSpan>;
 // The lost spans that each node has yet to rebuild. Each lies within one ring range.
 using PendingLosses = std::map<TableId, std::map<NodeId, TokenSpans>>;
 
-constexpr RecordFormat kFormat{"WCRESTOR", 6};
+constexpr RecordFormat kFormat{"WCRESTOR", 7};
 constexpr Duration kQueryTimeout = 10s;
 constexpr size_t kPeerCopyCount = 4;
 
@@ -68,6 +68,8 @@ void merge_receipt(Receipts& receipts, RestoreReceipt receipt) {
     } else if (table.is_finished) {
       *earlier = std::move(table);
       existing->origin = receipt.origin;
+    } else {
+      earlier->counter_evidence = table.counter_evidence;
     }
   }
 }
@@ -81,18 +83,6 @@ void erase_dropped_targets(Receipts& receipts, const Schema& schema) {
     });
   }
   std::erase_if(receipts, [](const RestoreReceipt& receipt) { return receipt.tables.empty(); });
-}
-
-// A joining node has restored nothing, and does not answer yet.
-std::vector<cluster::NodeInfo> list_queried_peers(const cluster::ClusterMetadata& metadata) {
-  std::vector<cluster::NodeInfo> peers;
-  for (const cluster::NodeInfo& peer : metadata.get_nodes()) {
-    if (peer.id != metadata.get_local_node_id() && peer.is_participant() &&
-        peer.state != cluster::MemberState::joining) {
-      peers.push_back(peer);
-    }
-  }
-  return peers;
 }
 
 // Adds the losses that `peer` knows to `losses`.
@@ -233,6 +223,18 @@ Task<> invalidate_lost_restores(Receipts& receipts, const PermanentLosses& losse
 
 }  // namespace
 
+// A joining node has restored nothing, and does not answer yet.
+std::vector<cluster::NodeInfo> list_restoring_peers(const cluster::ClusterMetadata& metadata) {
+  std::vector<cluster::NodeInfo> peers;
+  for (const cluster::NodeInfo& peer : metadata.get_nodes()) {
+    if (peer.id != metadata.get_local_node_id() && peer.is_participant() &&
+        peer.state != cluster::MemberState::joining) {
+      peers.push_back(peer);
+    }
+  }
+  return peers;
+}
+
 Task<LossIds> collect_loss_ids(BackupContext& context) {
   const BackupServices& services = context.get_services();
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = services.cluster.get_metadata();
@@ -241,7 +243,7 @@ Task<LossIds> collect_loss_ids(BackupContext& context) {
                      list_pending_losses(context, /*includes_shared_spans=*/true));
   PermanentLosses losses = services.purge_gate.get_state().get_permanent_losses();
   std::vector<Task<Result<>>> queries;
-  for (const cluster::NodeInfo& peer : list_queried_peers(*metadata)) {
+  for (const cluster::NodeInfo& peer : list_restoring_peers(*metadata)) {
     if (!services.cluster.is_node_up(peer.id)) continue;
     queries.push_back(fetch_all_losses(services, peer, pending_losses, losses));
   }
@@ -312,7 +314,7 @@ Task<> RestoreLedger::add_earlier_losses(RestoreReceipt& receipt) {
   const BackupServices& services = context_.get_services();
   PermanentLosses losses = services.purge_gate.get_state().get_permanent_losses();
   std::vector<Task<Result<>>> queries;
-  for (const cluster::NodeInfo& peer : list_queried_peers(*services.cluster.get_metadata())) {
+  for (const cluster::NodeInfo& peer : list_restoring_peers(*services.cluster.get_metadata())) {
     if (!services.cluster.is_node_up(peer.id)) continue;
     queries.push_back(fetch_losses(services, peer.get_endpoint(), losses));
   }
@@ -335,7 +337,7 @@ Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
                      list_pending_losses(context_, /*includes_shared_spans=*/true));
   std::vector<IpAddress> addresses;
   std::vector<Task<Result<Receipts>>> queries;
-  for (const cluster::NodeInfo& peer : list_queried_peers(*metadata)) {
+  for (const cluster::NodeInfo& peer : list_restoring_peers(*metadata)) {
     addresses.push_back(peer.address.ip);
     queries.push_back(fetch_receipts_and_losses(services, peer, pending_losses, losses));
   }

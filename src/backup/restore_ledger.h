@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/counter_restore_locks.h"
 #include "backup/snapshot_origin.h"
 #include "model/legacy_keys.h"
 #include "runtime/synchronization.h"
@@ -22,6 +23,15 @@ struct SourceColumn {
   WIDECORE_FIELDS(name, target_id, is_restored)
 };
 
+// What check_counter_sources() has found before a restore into a counter table.
+struct CounterEvidence {
+  // The table had no data from a restore that the receipts do not describe.
+  bool has_complete_receipts = false;
+  // Set if it had no restored data at all: a hash of its receipts from other sources.
+  std::optional<uint64_t> void_receipts_hash;
+  WIDECORE_FIELDS(has_complete_receipts, void_receipts_hash)
+};
+
 struct RestoredTable {
   std::string source_keyspace;
   TableId source_id;
@@ -35,23 +45,29 @@ struct RestoredTable {
   // version 4 on.
   std::set<uint64_t> earlier_loss_ids;
   LegacyKeyStage source_legacy_key_stage = LegacyKeyStage::stored;  // From format version 5 on.
-  bool lowers_timestamps = false;  // See PartitionConverter. From format version 6 on.
+  bool lowers_timestamps = false;      // See PartitionConverter. From format version 6 on.
+  CounterEvidence counter_evidence{};  // From format version 7 on.
   WIDECORE_FIELDS(source_keyspace, source_id, target_id, absent_columns, is_finished,
                   source_columns, next_source_column_id, earlier_loss_ids, source_legacy_key_stage,
-                  lowers_timestamps)
+                  lowers_timestamps, counter_evidence)
 };
 
 // The tables that a node has begun to restore from one snapshot.
 struct RestoreReceipt {
   std::optional<SnapshotOrigin> origin;  // Absent for all snapshots of format version 1.
   std::vector<RestoredTable> tables;
-  WIDECORE_FIELDS(origin, tables)
+  // From format version 7 on. Such a receipt has only counter tables, and no coverage.
+  bool is_cluster_backup = false;
+  WIDECORE_FIELDS(origin, tables, is_cluster_backup)
 };
 
 struct ClusterReceipts {
   std::vector<RestoreReceipt> receipts;
   std::vector<std::string> unanswered_nodes;  // Their restores are unknown.
 };
+
+// Returns the other nodes that can run a restore.
+std::vector<cluster::NodeInfo> list_restoring_peers(const cluster::ClusterMetadata& metadata);
 
 using LossIds = std::map<TableId, std::set<uint64_t>>;
 
@@ -74,6 +90,7 @@ class RestoreLedger {
   // A table is returned as unfinished if all replicas have since lost a span of its snapshot.
   // Errors: those of the file.
   Task<Result<ClusterReceipts>> collect_receipts();
+  CounterRestoreLocks& get_counter_locks() { return counter_locks_; }
 
  private:
   std::string get_path() const;
@@ -82,6 +99,7 @@ class RestoreLedger {
 
   BackupContext& context_;
   Semaphore update_mutex_{1};
+  CounterRestoreLocks counter_locks_{context_};
 };
 
 }  // namespace widecore::backup

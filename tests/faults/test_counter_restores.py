@@ -20,7 +20,6 @@ from harness.cluster import (
     select_rows,
     wait_until,
 )
-from harness.known_issues import assert_promise, expect_failure
 from harness.releases import run_release_cluster, upgrade_all_nodes, use_release
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
@@ -207,7 +206,6 @@ def test_restore_of_an_earlier_release_is_not_continued(tmp_path: Path) -> None:
         assert select_rows(cluster.open_session(), "SELECT a FROM ks.merged") == [(151,)]
 
 
-@expect_failure("a cluster restore leaves no receipt, so its unchanged timestamps are not detected")
 def test_snapshot_after_a_cluster_restore_of_an_earlier_release(tmp_path: Path) -> None:
     with run_release_cluster(
         "0.4.0", tmp_path / "cluster", ClusterOptions(1, 1, "128M")
@@ -224,8 +222,17 @@ def test_snapshot_after_a_cluster_restore_of_an_earlier_release(tmp_path: Path) 
             run_widecore("backup", "restore", *flags)
         assert read_totals(cluster) == [100]
         upgrade_all_nodes(cluster)
-        is_refused = "nothing was restored" in restore_into_table(node, "late", "t")
-        assert_promise(is_refused or read_totals(cluster) == [150], "the restore added nothing")
+        assert "restored before feature level 6" in restore_into_table(node, "late", "t")
+
+        # The receipt of its own snapshot does not account for the earlier restore.
+        node.run_admin_command("snapshot", "--name=own", "--table=ks.t")
+        node.run_admin_command("restore", "--name=own", "--allow-purged-deletions")
+        assert "restored before feature level 6" in restore_into_table(node, "late", "t")
+
+        execute(cluster, "TRUNCATE ks.t")
+        for name in ("own", "late"):
+            assert restore_into_table(node, name, "t") == ""
+        assert read_totals(cluster) == [150]
 
 
 def test_restore_after_all_disks_return_to_images(start_cluster: StartCluster) -> None:

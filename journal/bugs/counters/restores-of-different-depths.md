@@ -16,10 +16,20 @@ Three ways to merge such snapshots were rejected by reasoning, and none was buil
 | Merge equal counter paths by value | With a tombstone between the two timestamps, the result depends on the order of the merges |
 | Give a restored cell the timestamp that it has in the target | The tombstones of one snapshot still cover the wrong cells of the other |
 
-**Cost.** The restore of a counter table asks all nodes for their receipts. Unless those name only the same source, it scans the target, and perhaps reads the snapshot twice.
-The refusal also covers unrelated tables if one has restored data, and a snapshot with restored data that follows a cluster restore of the same table.
+That check needed a receipt or lowered data in the target, so it missed four cases. They were fixed later:
 
-**Open.** The check needs a receipt or lowered data in the target. It misses a cluster restore by release 0.4.0, a target that is the rolled-back origin of the snapshot's restored data, and restores of two backups that start together.
-A cluster restore into a table with data, which needs `--allow-purged-deletions`, does not run it.
+| Case | Fix |
+|---|---|
+| A cluster restore by 0.4.0, which left no receipt | Its purge hold is permanent. A hold that no receipt from feature level 6 accounts for counts as such a restore. A restore of the table's own backup passes the doubt on in its receipt. |
+| Restores of two backups that start together | `CounterRestoreLocks`. Receipts that are written before the check were rejected, because a refused restore would leave one on five nodes. |
+| The second restore is a cluster restore | It runs the same check, and leaves a receipt for its counter tables. |
+| After a restore that added nothing, the first snapshot of a backup with restored data was accepted, and the others were refused | A receipt records which other receipts its scan has found void. Refusing the first snapshot too was rejected: the restore is correct. |
 
-**Tests.** `test_snapshots_from_before_and_after_a_restore_are_not_merged` and `test_restore_of_an_earlier_release_is_not_continued`.
+A comparison of the group ids in the target and the backup would need no receipts. It was not built, because it misses a cell that the later backup has deleted.
+
+**Cost.** The restore of a counter table asks all nodes for their receipts, locks and purge states. Unless the receipts name only the same source, it scans the target, and perhaps reads the backup twice.
+The refusal also covers unrelated tables if one has restored data, and a table into which 0.4.0 has restored only its own backup.
+
+**Open.** The check misses a target that is the rolled-back origin of the backup's restored data.
+
+**Tests.** `CounterRestoreTest.*`, `test_snapshots_from_before_and_after_a_restore_are_not_merged`, `test_restore_of_an_earlier_release_is_not_continued` and `test_snapshot_after_a_cluster_restore_of_an_earlier_release`.

@@ -1,6 +1,7 @@
 #include "backup/cluster/cluster_restore.h"
 
 #include "backup/cluster/schema_restorer.h"
+#include "backup/counter_restore_check.h"
 #include "backup/partition_restorer.h"
 #include "backup/replica_retries.h"
 #include "backup/restore_ledger.h"
@@ -50,9 +51,10 @@ SnapshotManifest describe_as_snapshot(const BackupPlan& plan) {
 
 class ClusterRestore {
  public:
-  ClusterRestore(BackupContext& context, const ClusterRestoreRequest& request,
-                 ClusterRestoreSummary& summary)
+  ClusterRestore(BackupContext& context, RestoreLedger& ledger,
+                 const ClusterRestoreRequest& request, ClusterRestoreSummary& summary)
       : context_(context),
+        ledger_(ledger),
         request_(request),
         summary_(summary),
         plan_(summary.backup.manifest.plan),
@@ -81,14 +83,17 @@ class ClusterRestore {
     CO_ASSIGN_OR_RETURN(
         RestoreTargets targets,
         match_tables(snapshot_, creation_.result, is_same_cluster_, request_.tables, summary));
-    if (request_.tables.allows_purged_deletions) co_return Result<>();
     std::erase_if(targets, [&](const auto& entry) {
       return entry.second.table->table_id >= schema.next_table_id;
     });
-    for (const auto& [source_id, target] : targets) {
-      CO_RETURN_IF_ERROR(co_await check_target_is_unused(schema, target));
+    CO_RETURN_IF_ERROR(co_await lock_counter_targets(targets));
+    if (!request_.tables.allows_purged_deletions) {
+      for (const auto& [source_id, target] : targets) {
+        CO_RETURN_IF_ERROR(co_await check_target_is_unused(schema, target));
+      }
+      CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(context_, targets, summary.targets));
     }
-    co_return co_await check_no_deletion_is_purged(context_, targets, summary.targets);
+    co_return co_await check_counter_targets(std::move(targets));
   }
 
   Task<Result<>> restore_all() {
@@ -99,7 +104,10 @@ class ClusterRestore {
       co_return make_error(ErrorCode::conflict, "table {} was dropped during the restore",
                            summary_.tables.skipped_tables[0]);
     }
+    CO_RETURN_IF_ERROR(co_await lock_counter_targets(targets_));
+    CO_RETURN_IF_ERROR(co_await check_counter_targets(targets_));
     CO_RETURN_IF_ERROR(co_await store_claims(/*is_finished=*/false));
+    CO_RETURN_IF_ERROR(co_await record_counter_receipt());
     if (!targets_.empty()) CO_RETURN_IF_ERROR(co_await restore_segments());
     CO_RETURN_IF_ERROR(co_await apply_schema_changes(cluster_, creation_.alias_changes));
     summary_.has_restored_roles =
@@ -118,6 +126,56 @@ class ClusterRestore {
  private:
   RestoreClaim make_claim(const RestoreTarget& target) const {
     return {manifest_id_, summary_.backup.name, target.source->table_id};
+  }
+
+  Task<Result<>> lock_counter_targets(const RestoreTargets& targets) {
+    CO_ASSIGN_OR_RETURN(CounterRestoreLocks::Guard guard,
+                        co_await ledger_.get_counter_locks().lock_targets(targets));
+    counter_locks_.push_back(std::move(guard));
+    co_return Result<>();
+  }
+
+  // It omits the tables that an earlier call has checked.
+  Task<Result<>> check_counter_targets(RestoreTargets targets) {
+    std::erase_if(targets, [&](const auto& entry) {
+      return counter_evidence_.contains(entry.second.table->table_id);
+    });
+    const auto search_source = std::bind_front(&ClusterRestore::find_restored_counters, this);
+    CO_ASSIGN_OR_RETURN(CounterEvidenceMap evidence,
+                        co_await check_counter_sources(context_, ledger_, targets, search_source));
+    counter_evidence_.merge(evidence);
+    co_return Result<>();
+  }
+
+  Task<Result<bool>> find_restored_counters(const RestoreTarget& target) {
+    SegmentScheduler scheduler(context_, request_.report_progress);
+    co_await scheduler.add_segments(
+        make_segment_job(SegmentJob::Kind::verify, request_.location, summary_.backup,
+                         target.source),
+        summary_.backup.manifest.list_segments(target.source->table_id));
+    bool is_found = false;
+    CO_RETURN_IF_ERROR(co_await scheduler.run_jobs(
+        [&](const SegmentId&, const Result<SegmentResult>& result) -> Task<Result<>> {
+          CO_RETURN_IF_ERROR(result);
+          is_found |= result->has_restored_counters;
+          co_return Result<>();
+        }));
+    co_return is_found;
+  }
+
+  Task<Result<>> record_counter_receipt() {
+    RestoreReceipt receipt{.origin = snapshot_.origin, .is_cluster_backup = true};
+    for (const auto& [source_id, target] : targets_) {
+      const auto evidence = counter_evidence_.find(target.table->table_id);
+      if (evidence == counter_evidence_.end()) continue;
+      receipt.tables.push_back({.source_keyspace = target.source->keyspace,
+                                .source_id = source_id,
+                                .target_id = target.table->table_id,
+                                .lowers_timestamps = target.converter.lowers_timestamps(),
+                                .counter_evidence = evidence->second});
+    }
+    if (receipt.tables.empty()) co_return Result<>();
+    co_return co_await ledger_.record_receipt(std::move(receipt));
   }
 
   // The latest backup may have changed since the command that the operator repeats.
@@ -292,6 +350,7 @@ class ClusterRestore {
   }
 
   BackupContext& context_;
+  RestoreLedger& ledger_;
   cluster::ClusterService& cluster_ = context_.get_services().cluster;
   const ClusterRestoreRequest& request_;
   ClusterRestoreSummary& summary_;
@@ -307,6 +366,8 @@ class ClusterRestore {
   SchemaCreation creation_;
   std::string oversized_partition_;
   RestoreTargets targets_;
+  std::vector<CounterRestoreLocks::Guard> counter_locks_;
+  CounterEvidenceMap counter_evidence_;
   std::map<TableId, uint64_t> target_hashes_;  // By the backup's table id.
   RestoreCheckpoint checkpoint_;
   MonotonicTime next_checkpoint_time_ = MonotonicTime::min();
@@ -315,13 +376,13 @@ class ClusterRestore {
 
 }  // namespace
 
-Task<Result<ClusterRestoreSummary>> restore_backup(BackupContext& context,
+Task<Result<ClusterRestoreSummary>> restore_backup(BackupContext& context, RestoreLedger& ledger,
                                                    ClusterRestoreRequest request) {
   ClusterRestoreSummary summary;
   CO_ASSIGN_OR_RETURN(summary.backup, co_await load_backup(context, request.location, request.name,
                                                            request.tables.selection));
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await begin_backup_command(context));
-  ClusterRestore restore(context, request, summary);
+  ClusterRestore restore(context, ledger, request, summary);
   CO_RETURN_IF_ERROR(co_await restore.check_request());
   const Result<> status = co_await restore.restore_all();
   if (status) co_return summary;

@@ -26,9 +26,10 @@ struct ClusterRestoreSummary {
 // their replicas, and then creates the aliases and roles. A repetition on the same node skips the
 // finished segments. It runs on core 0 of any node that serves.
 // Errors: before any change, conflict: a table is in use, or has an unfinished restore of other
-//         rows; and those of load_backup(), match_tables() and check_no_deletion_is_purged().
+//         rows; and those of load_backup(), match_tables(), check_counter_sources() and
+//         check_no_deletion_is_purged().
 //         Later, those of SegmentScheduler and of the metadata log.
-Task<Result<ClusterRestoreSummary>> restore_backup(BackupContext& context,
+Task<Result<ClusterRestoreSummary>> restore_backup(BackupContext& context, RestoreLedger& ledger,
                                                    ClusterRestoreRequest request);
 
 }  // namespace widecore::backup

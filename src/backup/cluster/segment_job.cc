@@ -4,12 +4,14 @@
 
 #include "backup/backup_hold.h"
 #include "backup/cluster/segment_scanner.h"
+#include "backup/counter_restore_check.h"
 #include "backup/keep_alive.h"
 #include "backup/partition_restorer.h"
 #include "backup/table_selection.h"
 #include "cluster/cluster_service.h"
 #include "model/legacy_keys.h"
 #include "model/omitted_cells.h"
+#include "model/table_definition.h"
 #include "runtime/scheduling/backlog.h"
 #include "storage/store.h"
 
@@ -166,18 +168,22 @@ Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader, co
   co_return read_status ? write_status : read_status;
 }
 
-Task<Result<>> verify_parts(SegmentReader& reader) {
+Task<Result<>> verify_parts(SegmentReader& reader, const TableSchema& table,
+                            SegmentResult& result) {
+  const bool has_counters = is_counter_table(table);
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<PartitionPart> part, co_await reader.read_next_part());
     if (!part) co_return Result<>();
+    result.has_restored_counters |= has_counters && has_restored_counters(part->data);
     if (!has_placeholders(part->data)) continue;
     co_return make_error(ErrorCode::corruption, "the partition at token {}: {}",
                          compute_token(part->key), kPlaceholderDescription);
   }
 }
 
-Task<Result<>> verify_segment(SegmentReader& reader) {
-  const Result<> status = co_await verify_parts(reader);
+Task<Result<>> verify_segment(SegmentReader& reader, const TableSchema& table,
+                              SegmentResult& result) {
+  const Result<> status = co_await verify_parts(reader, table, result);
   if (status || status.error().code != ErrorCode::corruption) co_return status;
   CO_ASSIGN_OR_RETURN(std::vector<std::string> damage, co_await reader.list_further_damage());
   damage.insert(damage.begin(), status.error().message);
@@ -200,7 +206,7 @@ Task<Result<SegmentResult>> read_segment(BackupContext& context, BackupLocation&
   SegmentResult result{index->get_totals().byte_count, index->partition_count};
   const Result<> status = co_await (job.kind == SegmentJob::Kind::restore
                                         ? restore_segment(context, reader, job, result)
-                                        : verify_segment(reader));
+                                        : verify_segment(reader, *job.source, result));
   co_await reader.wait_for_transfer();
   if (!status) co_return std::unexpected(status.error());
   co_return result;

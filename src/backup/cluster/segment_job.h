@@ -12,8 +12,10 @@ struct SegmentResult {
   uint64_t byte_count = 0;
   uint64_t partition_count = 0;
   std::map<TableId, SegmentAttempt> saved_segments{};
-  std::string oversized_partition{};  // See PartitionRestorer::get_oversized_partition().
-  WIDECORE_FIELDS(byte_count, partition_count, saved_segments, oversized_partition)
+  std::string oversized_partition{};   // See PartitionRestorer::get_oversized_partition().
+  bool has_restored_counters = false;  // Set by `verify`. See has_restored_counters().
+  WIDECORE_FIELDS(byte_count, partition_count, saved_segments, oversized_partition,
+                  has_restored_counters)
 
   BackupTotals get_totals() const { return {byte_count, partition_count}; }
 };

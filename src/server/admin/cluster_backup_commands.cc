@@ -136,7 +136,8 @@ Task<Result<Json>> execute_restore(AdminCall& call) {
       .report_progress = make_segment_listener(call)};
   CO_ASSIGN_OR_RETURN(
       const backup::ClusterRestoreSummary summary,
-      co_await backup::restore_backup(call.node.get_backup_context(), std::move(request)));
+      co_await backup::restore_backup(call.node.get_backup_context(),
+                                      call.node.get_restore_ledger(), std::move(request)));
   Json tables = Json::array();
   for (const auto& table : summary.tables.targets)
     tables.push_back(backup::format_table_name(*table));

@@ -1,0 +1,117 @@
+#include <fmt/format.h>
+
+#include "simulation/backup/cluster_backup_fixture.h"
+
+namespace widecore::server {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+using testing::SizeIs;
+using testing::UnorderedElementsAre;
+
+// The snapshots and the cluster backup "early" have counters of 100. Those named "late" have 150,
+// from a table that was truncated and restored in between.
+class CounterRestoreTest : public ClusterBackupTest {
+ protected:
+  static constexpr int kKeyCount = 20;
+  static constexpr std::string_view kRefusal = "contains restored data itself";
+
+  CounterRestoreTest() : ClusterBackupTest(/*node_count=*/4) {}
+
+  void SetUp() override {
+    ClusterBackupTest::SetUp();
+    for (const std::string_view name : {"source", "target"}) {
+      ASSERT_OK(send_query(fmt::format("CREATE TABLE ks.{} (k int PRIMARY KEY, a counter)", name)));
+    }
+    save_source("empty");
+    execute_queries({"TRUNCATE ks.source"});
+    increment_counters("source", 100);
+    save_source("early");
+    increment_counters("source", 50);
+    save_source("middle");
+    execute_queries({"TRUNCATE ks.source"});
+    run_on_all_nodes("restore", {{"name", "middle"}});
+    save_source("late");
+  }
+  void increment_counters(std::string_view table, int delta) {
+    for (int key = 0; key < kKeyCount; ++key) {
+      ASSERT_OK(
+          send_query(fmt::format("UPDATE ks.{} SET a += {} WHERE k = {}", table, delta, key)));
+    }
+  }
+  void save_source(const std::string& name) {
+    const AdminArguments arguments = {{"name", name}, {"table", "ks.source"}};
+    run_on_all_nodes("snapshot", arguments);
+    ASSERT_OK(run_command(0, "backup-create", add_location(arguments)));
+  }
+
+  static AdminArguments make_restore_arguments(const std::string& name) {
+    return {{"name", name}, {"into", "ks.target"}};
+  }
+  std::string merge_cluster_backup(const std::string& name) {
+    AdminArguments arguments = add_location(make_restore_arguments(name));
+    arguments.emplace("allow_purged_deletions", "true");
+    return get_command_error(1, "backup-restore", arguments);
+  }
+  void expect_totals(int total) {
+    const std::vector<std::string> rows = select_rows("SELECT JSON a FROM ks.target");
+    EXPECT_THAT(rows, SizeIs(kKeyCount));
+    EXPECT_THAT(rows, Each(fmt::format("{{\"a\": {}}}", total)));
+  }
+};
+
+TEST_F(CounterRestoreTest, OneOfTwoConcurrentRestoresOfDifferentDepthsIsRefused) {
+  start_command(0, "restore", make_restore_arguments("early"));
+  const std::string late_error = get_command_error(1, "restore", make_restore_arguments("late"));
+  EXPECT_THAT((std::vector{wait_for_error(), late_error}),
+              UnorderedElementsAre("", HasSubstr(kRefusal)));
+}
+
+TEST_F(CounterRestoreTest, ConcurrentRestoresOfOneBackupSucceed) {
+  start_command(0, "restore", make_restore_arguments("late"));
+  EXPECT_OK(run_command(1, "restore", make_restore_arguments("late")));
+  EXPECT_OK(wait_for_result());
+  expect_totals(150);
+}
+
+TEST_F(CounterRestoreTest, ClusterBackupWithRestoredDataIsRefusedAfterASnapshot) {
+  run_on_all_nodes("restore", make_restore_arguments("early"));
+  EXPECT_THAT(merge_cluster_backup("late"), HasSubstr(kRefusal));
+  EXPECT_EQ(merge_cluster_backup("middle"), "");
+  expect_totals(150);
+}
+
+TEST_F(CounterRestoreTest, ClusterBackupIsRefusedAfterOneWithRestoredData) {
+  ASSERT_EQ(merge_cluster_backup("late"), "");
+  EXPECT_THAT(merge_cluster_backup("early"), HasSubstr(kRefusal));
+  expect_totals(150);
+}
+
+TEST_F(CounterRestoreTest, SnapshotsMayFollowAClusterBackupOfTheSameTable) {
+  ASSERT_EQ(merge_cluster_backup("late"), "");
+  increment_counters("target", 1);
+  run_on_all_nodes("restore", make_restore_arguments("late"));
+  EXPECT_OK(run_command(0, "check-restore", {{"table", "ks.target"}}));
+  expect_totals(151);
+}
+
+TEST_F(CounterRestoreTest, RestoreThatAddedNothingDoesNotCountAsAnotherSource) {
+  run_on_all_nodes("restore", make_restore_arguments("empty"));
+  run_on_all_nodes("restore", make_restore_arguments("late"));
+  expect_totals(150);
+  EXPECT_THAT(get_command_error(0, "restore", make_restore_arguments("early")),
+              HasSubstr(kRefusal));
+}
+
+TEST_F(CounterRestoreTest, RestoreOfItsOwnSnapshotDoesNotCloseATableToOthers) {
+  increment_counters("target", 1);
+  simulation_.run_for(30s);
+  run_on_all_nodes("snapshot", {{"name", "own"}, {"table", "ks.target"}});
+  run_on_all_nodes("restore", {{"name", "own"}});
+  run_on_all_nodes("restore", make_restore_arguments("early"));
+  expect_totals(101);
+}
+
+}  // namespace
+}  // namespace widecore::server
