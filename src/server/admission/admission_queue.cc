@@ -8,6 +8,8 @@ namespace {
 // Most of a write's cost arises after its admission and on other nodes, where all keys share
 // queues.
 constexpr size_t kMaxExecutingWritesOfShedKey = 64;
+// The checks that a queue may remain long before it is shed.
+constexpr int kGraceCheckCount = 2;
 // Responses to the requests of one turn can share a send.
 constexpr size_t kRequestsPerTurn = 8;
 // How often admission resumes for a key that KeyPacer limits.
@@ -21,7 +23,7 @@ constexpr size_t kBulkQueueDivisor = 4;
 constexpr size_t kMaxSuspendedFlowLength = 64;
 // A pool uses its reserve after this long without an admission, before any request would be shed.
 constexpr Duration kReserveInterval = 1500us;
-static_assert(kReserveInterval < SheddingRule::kTargetDelay);
+static_assert(kReserveInterval < AdmissionQueue::kTargetDelay);
 // Of a pool's memory: its reserve, and the most that a flow may hold in order to use it.
 constexpr size_t kReserveDivisor = 4;
 constexpr size_t kReserveFlowDivisor = 128;
@@ -62,7 +64,8 @@ AdmissionQueue::AdmissionQueue(Options options)
 AdmissionQueue::Flow& AdmissionQueue::get_flow(Client& client, RequestClass request_class) {
   Flow& flow = client.flows_[std::to_underlying(request_class)];
   flow.pool = &get_pool(request_class);
-  flow.group = &flow.pool->group;
+  const bool is_bulk_load = client.is_bulk_load_ && request_class == RequestClass::ordinary;
+  flow.group = &get_pool(is_bulk_load ? RequestClass::bulk : request_class).group;
   return flow;
 }
 
@@ -75,8 +78,8 @@ void AdmissionQueue::enqueue_request(Client& client, std::unique_ptr<Request> re
   Flow& flow = heavy_key == nullptr ? get_flow(client, RequestClass::ordinary)
                                     : find_or_add_heavy_flow(*heavy_key);
   push_request(flow, *request.release());
-  if (flow.group->rule.is_shedding()) [[unlikely]]
-    reject_expired_requests(flow);
+  if (flow.group->rule.is_active()) [[unlikely]]
+    remove_overdue_requests(flow);
 }
 
 AdmissionQueue::Flow& AdmissionQueue::find_or_add_heavy_flow(const HeavyKey& key) {
@@ -113,12 +116,18 @@ void AdmissionQueue::push_request(Flow& flow, Request& request) {
   if (flow.pool == &get_pool(RequestClass::bulk) && !bulk_timer_.is_armed()) [[unlikely]]
     bulk_timer_.arm_after(BulkLimit::kUpdateInterval);
   if (flow.is_suspended) return;
-  if (++flow.group->length >= SheddingRule::kMinQueueLength && !check_timer_.is_armed()) {
-    check_timer_.arm_after({});
-  }
+  add_to_group(*flow.group, 1);
   if (flow.is_linked()) return;
   flow.pool->active_flows.push_back(flow);
   work_available_.notify_all();
+}
+
+void AdmissionQueue::add_to_group(Group& group, size_t request_count) {
+  group.length += request_count;
+  if (group.length >= kMinOverloadedLength && !check_timer_.is_armed() &&
+      &group != &get_pool(RequestClass::bulk).group) {
+    check_timer_.arm_after({});
+  }
 }
 
 AdmissionQueue::Request& AdmissionQueue::pop_request(Flow& flow) {
@@ -128,12 +137,11 @@ AdmissionQueue::Request& AdmissionQueue::pop_request(Flow& flow) {
   return flow.requests.pop_front();
 }
 
-std::unique_ptr<AdmissionQueue::Request> AdmissionQueue::dequeue_request(Flow& flow) {
-  std::unique_ptr<Request> request(&pop_request(flow));
-  set_queued_bytes(queued_bytes_ - get_queued_bytes(*request));
-  --request->client->queued_count_;
-  request->client->request_dequeued_.notify_all();
-  return request;
+std::unique_ptr<AdmissionQueue::Request> AdmissionQueue::dequeue_request(Request& request) {
+  set_queued_bytes(queued_bytes_ - get_queued_bytes(request));
+  --request.client->queued_count_;
+  request.client->request_dequeued_.notify_all();
+  return std::unique_ptr<Request>(&request);
 }
 
 void AdmissionQueue::set_queued_bytes(size_t bytes) {
@@ -149,6 +157,9 @@ bool AdmissionQueue::has_space_for(const Client& client) const {
             flow.length >= kMaxSuspendedFlowLength);
   };
   if (client.queued_count_ == 0) return true;
+  if (client.is_bulk_load_ && queued_bytes_ >= options_.max_queued_bytes / kBulkQueueDivisor) {
+    return false;
+  }
   if (client.flows_[std::to_underlying(RequestClass::bulk)].length != 0 &&
       get_pool(RequestClass::bulk).queued_bytes >= options_.max_queued_bytes / kBulkQueueDivisor) {
     return false;
@@ -173,6 +184,17 @@ void AdmissionQueue::release_permit(Permit permit) {
   if (!pool.active_flows.empty()) work_available_.notify_all();
 }
 
+void AdmissionQueue::set_bulk_load(Client& client, bool is_bulk_load) {
+  if (client.is_bulk_load_ == is_bulk_load) [[likely]]
+    return;
+  const Flow& flow = get_flow(client, RequestClass::ordinary);
+  const size_t length = flow.is_suspended ? 0 : flow.length;
+  flow.group->length -= length;
+  client.is_bulk_load_ = is_bulk_load;
+  add_to_group(*get_flow(client, RequestClass::ordinary).group, length);
+  client.request_dequeued_.notify_all();
+}
+
 void AdmissionQueue::suspend_client(Client& client) {
   for (size_t index = 0; index < kRequestClassCount; ++index) {
     suspend_class(client, static_cast<RequestClass>(index));
@@ -192,7 +214,7 @@ void AdmissionQueue::resume_client(Client& client) {
     if (!std::exchange(flow.is_suspended, false)) continue;
     client.resume_time_ = get_cached_time();
     if (flow.length == 0) continue;
-    flow.group->length += flow.length;
+    add_to_group(*flow.group, flow.length);
     flow.pool->active_flows.push_back(flow);
     work_available_.notify_all();
   }
@@ -202,7 +224,7 @@ void AdmissionQueue::resume_client(Client& client) {
 Task<> AdmissionQueue::dispatch_requests() {
   while (true) {
     const bool is_shedding_key = std::ranges::any_of(
-        heavy_flows_, [](const HeavyFlow& heavy) { return heavy.group.rule.is_shedding(); });
+        heavy_flows_, [](const HeavyFlow& heavy) { return heavy.group.rule.is_active(); });
     MonotonicTime deadline =
         has_active_flows() ? get_cached_time() + kReserveInterval : kNoDeadline;
     if (is_shedding_key) deadline = get_cached_time() + kPacingInterval;
@@ -219,7 +241,7 @@ bool AdmissionQueue::can_execute_more(const Flow& flow) const {
          (!flow.pacer.is_exhausted(get_cached_time()) &&
           flow.executing_bytes < options_.max_executing_bytes / 2 &&
           (!flow.heavy_key->is_write || flow.executing_count < kMaxExecutingWritesOfShedKey ||
-           !flow.group->rule.is_shedding()));
+           !flow.group->rule.is_active()));
 }
 
 bool AdmissionQueue::has_active_flows() const {
@@ -243,8 +265,8 @@ bool AdmissionQueue::serve_next_flow(Pool& pool) {
     if (&flows.front() == first) return false;
   }
   Flow& flow = flows.front();
-  if (flow.group->rule.is_shedding()) [[unlikely]] {
-    const bool is_complete = reject_expired_requests(flow);
+  if (flow.group->rule.is_active()) [[unlikely]] {
+    const bool is_complete = remove_overdue_requests(flow);
     if (!flow.is_linked()) return true;
     if (!is_complete) {
       flows.push_back(flows.pop_front());
@@ -322,29 +344,56 @@ void AdmissionQueue::admit_first_request(Permit permit) {
   const bool is_bulk = flow.pool == &get_pool(RequestClass::bulk);
   if (is_bulk) bulk_limit_.count_admission();
   if (flow.heavy_key != nullptr) flow.pacer.record_admission(get_cached_time());
-  std::unique_ptr<Request> request = dequeue_request(flow);
+  std::unique_ptr<Request> request = dequeue_request(pop_request(flow));
   (is_bulk ? bulk_queue_delay_ : queue_delay_)
       .record_value(to_microseconds(get_cached_time() - request->arrival_time));
   Client& client = *request->client;
   client.execute_request(std::move(request), permit);
 }
 
-bool AdmissionQueue::reject_expired_requests(Flow& flow) {
+bool AdmissionQueue::remove_overdue_requests(Flow& flow) {
   const MonotonicTime now = get_cached_time();
-  while (flow.is_linked()) {
-    const Request& oldest = flow.requests.front();
-    const Duration delay = now - std::max(oldest.arrival_time, oldest.client->resume_time_);
+  Group& group = *flow.group;
+  while (flow.is_linked() && group.rule.is_active()) {
+    Request& oldest = flow.requests.front();
+    Client& client = *oldest.client;
     // Drivers fail all executions of a statement that they could not prepare.
-    if (!flow.group->rule.should_reject(delay) ||
+    if (now - std::max(oldest.arrival_time, client.resume_time_) <= kTargetDelay ||
         oldest.header.opcode == protocol::Opcode::prepare) {
       break;
     }
-    flow.group->rule.count_rejection();
-    const std::unique_ptr<Request> request = dequeue_request(flow);
-    request->client->reject_request(*request, flow.heavy_key);
+    if (flow.pool == &get_pool(RequestClass::ordinary) && flow.heavy_key == nullptr) {
+      // Bulk requests are not shed, and their flow is still the ordinary one.
+      if (client.classify_request(oldest) == RequestClass::bulk || flow.group != &group) break;
+    }
+    if (group.rule.get_state() == SheddingRule::State::shedding) {
+      client.reject_request(*dequeue_request(pop_request(flow)), flow.heavy_key);
+    } else if (oldest.must_keep_order) {
+      break;
+    } else {
+      oldest.deferring_flow = &flow;
+      group.deferred_requests.push_back(pop_request(flow));
+      ++group.deferred_count;
+    }
+    group.rule.count_overdue_request();
     if (should_yield()) return false;
   }
   return true;
+}
+
+void AdmissionQueue::release_deferred_requests(Group& group) {
+  const SheddingRule::State state = group.rule.get_state();
+  if (state == SheddingRule::State::verifying) return;
+  for (; group.deferred_count > 0; --group.deferred_count) {
+    Request& request = group.deferred_requests.pop_front();
+    Flow& flow = *request.deferring_flow;
+    if (state == SheddingRule::State::queueing) {
+      push_request(flow, request);
+    } else {
+      Client& client = *request.client;
+      client.reject_request(*dequeue_request(request), flow.heavy_key);
+    }
+  }
 }
 
 void AdmissionQueue::expire_starved_requests() {
@@ -374,31 +423,40 @@ void AdmissionQueue::expire_requests(Flow& flow) {
     if (delay < request.timeout.value_or(Duration::max())) {
       flow.requests.push_back(flow.requests.pop_front());
     } else {
-      client.expire_request(*dequeue_request(flow));
+      client.expire_request(*dequeue_request(pop_request(flow)));
     }
   }
 }
 
 Duration AdmissionQueue::get_check_interval() const {
   const bool is_enabled = options_.max_queue_delay != Duration::zero();
-  return (is_enabled ? options_.max_queue_delay : Options().max_queue_delay) /
-         SheddingRule::kGraceCheckCount;
+  return (is_enabled ? options_.max_queue_delay : Options().max_queue_delay) / kGraceCheckCount;
+}
+
+// Shedding starts late, so that neither a pause nor a client with bounded concurrency causes
+// errors.
+bool AdmissionQueue::check_group(Group& group) {
+  const size_t length = group.length + group.deferred_count;
+  const bool is_long = length >= kMinOverloadedLength;
+  group.long_check_count = is_long ? group.long_check_count + 1 : 0;
+  // A full queue cannot grow, so its length shows no trend.
+  const bool is_draining = length < std::exchange(group.previous_length, length) && !is_congested_;
+  const bool is_verifying = group.rule.get_state() == SheddingRule::State::verifying;
+  group.rule.check_queue(
+      length, is_verifying ? is_long : group.long_check_count > kGraceCheckCount && !is_draining);
+  if (options_.max_queue_delay == Duration::zero()) group.rule = {};
+  release_deferred_requests(group);
+  return group.rule.is_active() || is_long;
 }
 
 void AdmissionQueue::check_queues() {
-  // Returns whether `group` needs further checks.
-  const auto check_group = [this](Group& group) {
-    group.rule.check_queue(group.length, is_congested_);
-    if (options_.max_queue_delay == Duration::zero()) group.rule = {};
-    return group.rule.is_shedding() || group.length >= SheddingRule::kMinQueueLength;
-  };
   std::erase_if(heavy_flows_, [&](const HeavyFlow& heavy) {
-    return !heavy.group.rule.is_shedding() && heavy.flow.length + heavy.flow.executing_count == 0;
+    return !heavy.group.rule.is_active() && heavy.flow.length + heavy.flow.executing_count == 0;
   });
   const Duration elapsed = get_cached_time() - std::exchange(last_check_time_, get_cached_time());
   for (HeavyFlow& heavy : heavy_flows_) {
     const SheddingRule& rule = heavy.group.rule;
-    heavy.flow.pacer.update_limit(rule.get_admission_count(), rule.get_rejection_count(), elapsed);
+    heavy.flow.pacer.update_limit(rule.get_admission_count(), rule.get_overdue_count(), elapsed);
     check_group(heavy.group);
   }
   bool needs_check = !heavy_flows_.empty();
@@ -411,7 +469,7 @@ void AdmissionQueue::check_queues() {
     while (!unchecked_flows.empty()) {
       Flow& flow = unchecked_flows.pop_front();
       pool.active_flows.push_back(flow);
-      if (!reject_expired_requests(flow)) break;
+      if (!remove_overdue_requests(flow)) break;
     }
     pool.active_flows.splice_back(unchecked_flows);
   }

@@ -45,6 +45,12 @@ class AdmissionQueue {
  public:
   class Client;
 
+  // While its SheddingRule is active, a request that has waited longer is overdue.
+  static constexpr Duration kTargetDelay = 2ms;
+  // A shorter queue is back-pressure: its clients probably wait for responses before they send
+  // more.
+  static constexpr size_t kMinOverloadedLength = 2048;
+
   struct Options {
     // Of each class. Metadata changes and bulk requests get a fraction of it.
     size_t max_executing_bytes = 32_MiB;
@@ -74,9 +80,11 @@ class AdmissionQueue {
     std::optional<cql::StatementKind> statement_kind;  // Absent while it is unknown.
     bool is_use_statement = false;                     // Set at the compilation of a QUERY.
     std::shared_ptr<void> statement_reservation;       // See StatementCache::reserve_statement().
+    bool must_keep_order = false;                      // Set by Client::classify_request().
     std::optional<Duration> timeout;                   // Caches Client::find_timeout().
     // Set by enqueue_request().
     Client* client = nullptr;
+    Flow* deferring_flow = nullptr;  // To which a deferred request returns.
     MonotonicTime arrival_time;
     RequestClass request_class = RequestClass::ordinary;  // Set before prepare_request().
   };
@@ -104,6 +112,10 @@ class AdmissionQueue {
   // It is true while the queue has little space, so that input should stay in the kernel.
   const bool& get_congestion_flag() const { return is_congested_; }
 
+  // The ordinary requests of a bulk load wait like those of the bulk class: they are not shed, and
+  // are no sign of overload.
+  void set_bulk_load(Client& client, bool is_bulk_load);
+
   // The requests of a suspended client wait. That time is no sign of overload.
   void suspend_client(Client& client);
   void suspend_class(Client& client, RequestClass request_class);
@@ -114,7 +126,11 @@ class AdmissionQueue {
   // The flows that one rule sheds.
   struct Group {
     SheddingRule rule;
-    size_t length = 0;  // Without suspended flows.
+    size_t length = 0;  // Without suspended flows and deferred requests.
+    size_t previous_length = 0;
+    int long_check_count = 0;  // The consecutive checks that have found kMinOverloadedLength.
+    IntrusiveList<Request> deferred_requests;
+    size_t deferred_count = 0;
   };
 
   // The memory of one class, and the flows that wait for it.
@@ -160,8 +176,10 @@ class AdmissionQueue {
   // Moves the requests of a new heavy key that arrived before it was known.
   void collect_requests(HeavyFlow& heavy);
   void push_request(Flow& flow, Request& request);
+  void add_to_group(Group& group, size_t request_count);
   Request& pop_request(Flow& flow);
-  std::unique_ptr<Request> dequeue_request(Flow& flow);
+  // `request` is in no list.
+  std::unique_ptr<Request> dequeue_request(Request& request);
   void set_queued_bytes(size_t bytes);
   Task<> dispatch_requests();
   // Both return false if nothing can be done before a request arrives or ends.
@@ -175,8 +193,13 @@ class AdmissionQueue {
   void admit_first_request(Permit permit);
   bool has_active_flows() const;
   bool can_execute_more(const Flow& flow) const;
-  // Returns false if it stopped before the last such request, in order not to stall the core.
-  bool reject_expired_requests(Flow& flow);
+  // Rejects or defers them. Returns false if it stopped before the last one, in order not to stall
+  // the core.
+  bool remove_overdue_requests(Flow& flow);
+  // Rejects the deferred requests or returns them to their flows, if the verification has ended.
+  void release_deferred_requests(Group& group);
+  // Returns whether `group` needs further checks.
+  bool check_group(Group& group);
   Duration get_check_interval() const;
   void check_queues();
   void update_bulk_limit();
@@ -226,7 +249,8 @@ class AdmissionQueue::Client {
  private:
   friend class AdmissionQueue;
   std::array<Flow, kRequestClassCount> flows_;
-  size_t queued_count_ = 0;  // In all flows.
+  size_t queued_count_ = 0;  // In all flows, or deferred.
+  bool is_bulk_load_ = false;
   ConditionVariable request_dequeued_;
   MonotonicTime resume_time_;
 };

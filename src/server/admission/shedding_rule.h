@@ -1,50 +1,48 @@
 #pragma once
 
 #include <cstddef>
-#include <utility>
-
-#include "runtime/clock.h"
+#include <cstdint>
 
 namespace widecore::server {
 
-// Decides when one queue rejects requests. Shedding starts late, so that neither a pause nor a
-// client with bounded concurrency causes errors. It then holds the queue's delay at a target, so
-// that rejections are fast and the other requests are still useful.
+// Decides what happens to the overdue requests of one queue. Rejections hide whether the overload
+// still exists, because a saturating closed loop has overdue requests too. So shedding lasts only a
+// few checks. Overdue requests are then deferred instead: an open loop fills the queue again, and a
+// closed loop cannot. See journal/design/verified-shedding.md.
 class SheddingRule {
  public:
-  static constexpr Duration kTargetDelay = 2ms;
-  // A shorter queue is back-pressure: its clients probably wait for responses before they send
-  // more.
-  static constexpr size_t kMinQueueLength = 2048;
-  // The checks that a queue may remain long before it is shed.
-  static constexpr int kGraceCheckCount = 2;
+  enum class State : uint8_t {
+    queueing,   // Requests are served in the order of their arrival.
+    shedding,   // Overdue requests are rejected.
+    verifying,  // Overdue requests wait behind newer ones.
+  };
 
-  bool is_shedding() const { return is_shedding_; }
-  bool should_reject(Duration delay) const { return is_shedding_ && delay > kTargetDelay; }
+  State get_state() const { return state_; }
+  bool is_active() const { return state_ != State::queueing; }
   void count_admission() { ++admission_count_; }
-  void count_rejection() { ++rejection_count_; }
+  // Call for each request that is rejected or deferred, and only once.
+  void count_overdue_request() { ++overdue_count_; }
   size_t get_admission_count() const { return admission_count_; }
-  size_t get_rejection_count() const { return rejection_count_; }
+  size_t get_overdue_count() const { return overdue_count_; }
 
-  // Call at a fixed interval. A queue that `is_full` cannot grow, so its length shows no trend.
-  void check_queue(size_t length, bool is_full) {
-    long_check_count_ = length >= kMinQueueLength ? long_check_count_ + 1 : 0;
-    const bool is_draining = length < std::exchange(previous_length_, length) && !is_full;
-    is_shedding_ = (long_check_count_ > kGraceCheckCount && !is_draining) ||
-                   rejection_count_ * kMaxAdmissionsPerRejection > admission_count_;
-    admission_count_ = rejection_count_ = 0;
-  }
+  // Call at a fixed interval. `length` includes the deferred requests. `is_overloaded` tells that
+  // the queue is longer than a client with bounded concurrency would make it.
+  void check_queue(size_t length, bool is_overloaded);
 
  private:
-  // A busy core exceeds the target now and then without being overloaded.
-  static constexpr size_t kMaxAdmissionsPerRejection = 32;
+  void enter_state(State state);
+  // Returns false if `length` is within the range of the earlier checks.
+  bool extend_length_range(size_t length);
 
-  bool is_shedding_ = false;
-  int long_check_count_ = 0;
-  size_t previous_length_ = 0;
+  State state_ = State::queueing;
+  // In State::verifying, only the consecutive checks that have found a stable length.
+  int check_count_ = 0;
+  // The highest length in State::verifying, and the lowest one since then.
+  size_t max_length_ = 0;
+  size_t min_length_ = 0;
   // Since the last check.
   size_t admission_count_ = 0;
-  size_t rejection_count_ = 0;
+  size_t overdue_count_ = 0;
 };
 
 }  // namespace widecore::server

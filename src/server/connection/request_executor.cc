@@ -73,6 +73,7 @@ RequestClass RequestExecutor::classify_request(QueuedRequest& request) {
   // Until here, QUERY and BATCH requests keep their order relative to a USE.
   if (request.header.opcode != Opcode::execute && !request.keyspace) {
     request.keyspace = handshake_.get_session().keyspace;
+    request.must_keep_order = may_be_use_statement(request);
   }
   if (cql::Session& session = handshake_.get_session(); session.login) {
     cql::refresh_service_level(services_.cluster.get_metadata()->get_schema(), session);
@@ -86,9 +87,12 @@ bool RequestExecutor::is_bulk_request(const QueuedRequest& request) {
   const WorkloadType workload_type = handshake_.get_session().service_level.workload_type;
   if (workload_type == WorkloadType::batch) [[unlikely]]
     return is_write(request) || request.statement_kind == StatementKind::lookup;
+  if (!request.statement_kind && request.header.opcode == Opcode::query) return false;
+  const bool is_bulk_load =
+      read_credit_ == 0 && workload_type == WorkloadType::unspecified && is_write(request);
+  services_.admission.set_bulk_load(*this, is_bulk_load);
   // A connection with a single request in flight is never delayed.
-  return read_credit_ == 0 && workload_type == WorkloadType::unspecified &&
-         pending_tasks_.get_pending_count() > 1 && is_write(request) &&
+  return is_bulk_load && pending_tasks_.get_pending_count() > 1 &&
          services_.options.lookup_load->get_max_load() != replication::LookupLoad::none;
 }
 

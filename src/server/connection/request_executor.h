@@ -48,7 +48,8 @@ class RequestExecutor final : private AdmissionQueue::Client {
   Duration find_timeout(const QueuedRequest& request) override;
   void expire_request(const QueuedRequest& request) override;
 
-  // `request` is otherwise of the ordinary class.
+  // `request` is otherwise of the ordinary class. This also tells the admission queue whether the
+  // connection is a bulk load.
   bool is_bulk_request(const QueuedRequest& request);
   // Call when the execution of `request` starts. If it may write, the requests that it has
   // overtaken get their timestamps first, so that writes and list appends take effect in the order

@@ -1,6 +1,10 @@
 #include "server/connection/request_frame.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include "protocol/handshake.h"
+#include "protocol/notation.h"
 
 namespace widecore::server {
 namespace {
@@ -64,6 +68,16 @@ Result<Bytes> get_message(const QueuedRequest& request) {
   ASSIGN_OR_RETURN(const protocol::FrameBody parts,
                    protocol::split_frame_body(request.header, request.body));
   return parts.message;
+}
+
+bool may_be_use_statement(const QueuedRequest& request) {
+  if (request.header.opcode != protocol::Opcode::query) return false;
+  if (is_compressed(request)) return true;
+  ByteReader reader(get_message(request).value_or(Bytes()));
+  const Bytes body = protocol::read_long_string(reader);
+  const absl::string_view text = absl::StripLeadingAsciiWhitespace({body.data(), body.size()});
+  // A comment may precede the keyword.
+  return text.empty() || !absl::ascii_isalpha(text[0]) || absl::StartsWithIgnoreCase(text, "use");
 }
 
 Result<> read_custom_payload(QueuedRequest& request) {

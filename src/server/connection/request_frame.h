@@ -20,6 +20,8 @@ size_t get_uncompressed_size(const QueuedRequest& request);
 Result<> decompress_request(QueuedRequest& request, size_t max_body_size);
 // Returns the part of the uncompressed `request` that follows its custom payload.
 Result<Bytes> get_message(const QueuedRequest& request);
+// Returns false only if the first keyword of `request` shows that it is no USE.
+bool may_be_use_statement(const QueuedRequest& request);
 
 // Sets ArrivalInterval::first_attempt_time and schema_change_count of an uncompressed `request`
 // with a custom payload. Errors: protocol_error.

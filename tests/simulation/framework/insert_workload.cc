@@ -24,6 +24,8 @@ constexpr std::string_view kValueColumnPrefix = "value";
 constexpr int kHotReadCount = 1500;
 // A core sheds requests when it admits no more and 2,048 are queued.
 constexpr int kFloodWriteCount = 3200;
+// A connection without reads is a bulk load, which is not shed.
+constexpr size_t kFloodReadCount = 16;
 
 template <typename Request>
 ByteBuffer encode_frame(const Request& request) {
@@ -359,11 +361,16 @@ Task<Result<>> InsertWorkload::run_writes(size_t node, std::vector<WriteRequest>
                                                       kNames[std::to_underlying(request.kind)],
                                                       request.rows.size(), first_id, node)));
   }
+  const size_t read_count = requests.size() >= kFloodWriteCount ? kFloodReadCount : 0;
+  for (size_t index = 0; index < read_count; ++index) {
+    frames.insert(frames.begin(),
+                  encode_frame(protocol::QueryRequest{"SELECT key FROM system.local"}));
+  }
   const std::vector<DirectReply> replies = co_await send_direct_requests(
       cluster_.get_machine(node).get_address(), std::move(frames), 2 * settings_.request_timeout);
   Result<> status;
   for (size_t index = 0; index < requests.size(); ++index) {
-    const DirectReply& reply = replies[index];
+    const DirectReply& reply = replies[read_count + index];
     record_write_reply(writes[index], requests[index], reply);
     if (status && !reply.message) status = std::unexpected(reply.message.error());
   }

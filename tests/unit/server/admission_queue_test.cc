@@ -36,6 +36,7 @@ class TestClient final : public AdmissionQueue::Client {
   Task<> wait_for_responses() { co_await unfinished_.wait(); }
 
   bool knows_heavy_key = true;
+  bool is_closed_loop = false;  // Each response causes another request.
   int executed_count = 0;
   int late_count = 0;         // Executed after twice the target delay.
   Duration ordinary_delay{};  // Of the last request without a key.
@@ -56,17 +57,24 @@ class TestClient final : public AdmissionQueue::Client {
                        AdmissionQueue::Permit permit) override {
     ++executed_count;
     if (request->body.empty()) ordinary_delay = get_cached_time() - request->arrival_time;
-    late_count += get_cached_time() - request->arrival_time > 2 * SheddingRule::kTargetDelay;
+    late_count += get_cached_time() - request->arrival_time > 2 * AdmissionQueue::kTargetDelay;
     spawn(finish_request(permit));
   }
   Task<> finish_request(AdmissionQueue::Permit permit) {
     co_await sleep_for(kServiceTime);
     queue_.release_permit(permit);
+    co_await deliver_response();
+  }
+  Task<> deliver_response() {
+    if (is_closed_loop) {
+      co_await sleep_for(100us);
+      send_requests(1, key_);
+    }
     unfinished_.mark_done();
   }
   void reject_request(const AdmissionQueue::Request& /*request*/, const HeavyKey* key) override {
     ++(key == nullptr ? overloaded_count : rate_limited_count);
-    unfinished_.mark_done();
+    spawn(deliver_response());
   }
   Duration find_timeout(const AdmissionQueue::Request& /*request*/) override {
     return Duration::max();
@@ -107,6 +115,48 @@ TEST(AdmissionQueueTest, BoundedConcurrencyGetsOnlyBackPressure) {
       co_await client.wait_for_responses();
     }
     EXPECT_EQ(client.executed_count, 4000);
+  });
+}
+
+TEST(AdmissionQueueTest, SaturatingClosedLoopIsNotShedAfterABurst) {
+  static const HeavyKey heavy_key;
+  for (const HeavyKey* key : {static_cast<const HeavyKey*>(nullptr), &heavy_key}) {
+    run_in_simulation([key]() -> Task<> {
+      AdmissionQueue& queue = create_queue();
+      TestClient steady(queue);
+      TestClient burst(queue);
+      steady.is_closed_loop = true;
+      steady.send_requests(1800, key);
+      co_await burst.send_at_rate(300, 500ms, key);
+      EXPECT_GT(steady.overloaded_count + steady.rate_limited_count, 0);
+      co_await sleep_for(300ms);
+      steady.overloaded_count = steady.rate_limited_count = steady.executed_count = 0;
+      co_await sleep_for(1s);
+      EXPECT_EQ(steady.overloaded_count + steady.rate_limited_count, 0);
+      EXPECT_GT(steady.executed_count, 40'000);
+      steady.is_closed_loop = false;
+      co_await steady.wait_for_responses();
+    });
+  }
+}
+
+TEST(AdmissionQueueTest, BulkLoadIsNeitherShedNorASignOfOverload) {
+  run_in_simulation([]() -> Task<> {
+    AdmissionQueue& queue = create_queue();
+    TestClient loader(queue);
+    TestClient other(queue);
+    queue.set_bulk_load(loader, true);
+    loader.is_closed_loop = other.is_closed_loop = true;
+    loader.send_requests(8000);
+    other.send_requests(1000);
+    co_await sleep_for(500ms);
+    EXPECT_EQ(loader.overloaded_count + other.overloaded_count, 0);
+    queue.set_bulk_load(loader, false);
+    co_await sleep_for(500ms);
+    EXPECT_GT(loader.overloaded_count, 0);
+    loader.is_closed_loop = other.is_closed_loop = false;
+    co_await loader.wait_for_responses();
+    co_await other.wait_for_responses();
   });
 }
 

@@ -176,6 +176,23 @@ TEST_F(NodeTest, RequestsInFlightAreBoundedAndAllComplete) {
   });
 }
 
+TEST_F(NodeTest, BulkLoadWithoutLookupsWaitsInALongQueue) {
+  constexpr int kRequestCount = 8000;
+  start_nodes(2);
+  run_client([&]() -> Task<> {
+    Socket socket = co_await open_connection();
+    co_await create_table(socket);
+    machines_[1]->pause_process();
+    for (int key = 0; key < kRequestCount; ++key) {
+      send_query(socket, fmt::format("INSERT INTO ks.t (k) VALUES ({})", key), key);
+    }
+    co_await sleep_for(100ms);
+    machines_[1]->resume_process();
+    for (int count = 0; count < kRequestCount; ++count)
+      CO_ASSERT_TRUE(co_await read_result(socket));
+  });
+}
+
 TEST_F(NodeTest, LongQueueIsRejectedAsOverloadedAndLaterRequestsSucceed) {
   constexpr int kRequestCount = 4000;
   start_nodes(2);
@@ -185,6 +202,8 @@ TEST_F(NodeTest, LongQueueIsRejectedAsOverloadedAndLaterRequestsSucceed) {
     co_await create_table(socket);
     // The first response of a statement tells how much memory the later ones need.
     EXPECT_TRUE(co_await execute_query(socket, "INSERT INTO ks.t (k) VALUES (0)"));
+    // A connection without reads would be a bulk load.
+    EXPECT_TRUE(co_await execute_query(socket, "SELECT k FROM ks.t WHERE k = 0"));
     machines_[1]->pause_process();
     for (int key = 0; key < kRequestCount; ++key) {
       send_query(socket, fmt::format("INSERT INTO ks.t (k) VALUES ({})", key), key);
@@ -214,6 +233,8 @@ TEST_F(NodeTest, FloodOfAStatementWithoutAnEarlierResponseIsBoundedAndAnswered) 
   run_client([&]() -> Task<> {
     socket = co_await open_connection();
     co_await create_table(socket);
+    // A connection without reads would be a bulk load.
+    EXPECT_TRUE(co_await execute_query(socket, "SELECT k FROM ks.t WHERE k = 0"));
     machines_[1]->pause_process();
     for (int key = 0; key < kRequestCount; ++key) {
       send_query(socket, fmt::format("INSERT INTO ks.t (k) VALUES ({})", key), key);
