@@ -8,7 +8,7 @@ from faults.injection import run_tool
 from harness.cluster import BINARY, run_widecore, wait_until
 
 # They exist only in the private network namespace of the test.
-ADDRESSES = ["10.77.0.1", "10.77.0.2"]
+ADDRESSES = ["192.0.2.1", "192.0.2.2"]
 
 
 def test_seeds_found_a_cluster_only_on_command(private_namespaces: None, tmp_path: Path) -> None:
