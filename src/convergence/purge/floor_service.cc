@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
 #include "cluster/fan_out.h"
+#include "convergence/purge/floor_candidates.h"
 #include "convergence/purge/purge_service.h"
 #include "model/alias.h"
 #include "model/features.h"
@@ -43,13 +44,18 @@ Task<Timestamp> find_needed_floor(const PurgeCore& core, const TableSchema& tabl
   Timestamp floor = kMissingTimestamp;
   if (horizon == 0 || max_seconds <= 0) co_return floor;
   const storage::TableSnapshot snapshot = core.store->get_tree().get_snapshot(table.table_id);
+  FloorCandidates candidates(horizon, max_seconds);
+  std::vector<const storage::PurgeStatistics*> file_statistics;
   for (const auto& run : snapshot->runs) {
     for (const storage::RunFile& file : run->files) {
-      const storage::PurgeStatistics& statistics = file.sstable->get_index().purge_statistics;
-      floor = std::max(floor, statistics.find_max_purgeable_timestamp(
-                                  horizon, to_microseconds(max_seconds * 1s)));
+      file_statistics.push_back(&file.sstable->get_index().purge_statistics);
+      candidates.record_units(*file_statistics.back());
       co_await yield_if_needed();
     }
+  }
+  for (const storage::PurgeStatistics* statistics : file_statistics) {
+    floor = std::max(floor, candidates.find_floor(*statistics));
+    co_await yield_if_needed();
   }
   co_return floor;
 }

@@ -37,17 +37,6 @@ uint64_t PurgeStatistics::estimate_cleanup(WallSeconds horizon, const CleanupRul
   return size;
 }
 
-Timestamp PurgeStatistics::find_max_purgeable_timestamp(WallSeconds horizon,
-                                                        Timestamp max_timestamp) const {
-  Timestamp timestamp = kMissingTimestamp;
-  for (const TombstoneBucket& bucket : tombstone_buckets) {
-    if (bucket.max_time < horizon && bucket.max_timestamp <= max_timestamp) {
-      timestamp = std::max(timestamp, bucket.max_timestamp);
-    }
-  }
-  return timestamp;
-}
-
 size_t PurgeStatisticsBuilder::get_bucket_index(WallSeconds time) const {
   const uint32_t distance = time > now_ ? time - now_ : now_ - time;
   const int shift = std::max(0, static_cast<int>(std::bit_width(distance)) - kMantissaBits - 1);

@@ -46,9 +46,6 @@ struct PurgeStatistics {
   uint64_t estimate_garbage(WallSeconds horizon, Timestamp timestamp_floor) const;
   // Estimates the further bytes of expired values, and of the columns that `rule` drops.
   uint64_t estimate_cleanup(WallSeconds horizon, const CleanupRule& rule) const;
-  // Returns the greatest timestamp of the `tombstone_buckets` that lie wholly before `horizon` and
-  // at or below `max_timestamp`, or kMissingTimestamp.
-  Timestamp find_max_purgeable_timestamp(WallSeconds horizon, Timestamp max_timestamp) const;
 };
 
 // Upper bounds over the items of some data.

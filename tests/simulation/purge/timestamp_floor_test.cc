@@ -133,6 +133,34 @@ TEST_F(TimestampFloorTest, ExpiredCellWithATimestampInSecondsIsPurged) {
   EXPECT_TRUE(try_purge());
 }
 
+TEST_F(TimestampFloorTest, WriteAgeAppliesToTimestampsInMilliseconds) {
+  write_to_all("ALTER TABLE t WITH max_write_age_seconds = 86400");
+  const Timestamp now_ms = get_time() / 1000;
+  write_to_all(format_insert("a", now_ms) + " AND TTL 1");
+  simulation.run_for(3s);
+  EXPECT_FALSE(try_purge());
+  write_to_all(format_insert("b", now_ms - 3'600'000));
+  EXPECT_THAT(select_values("b"), ElementsAre("value"));
+}
+
+// The parameter divides a time in microseconds to give the table's timestamps.
+class StrayTimestampTest : public TimestampFloorTest,
+                           public testing::WithParamInterface<int64_t> {};
+
+TEST_P(StrayTimestampTest, DoesNotRefuseTheTimestampsThatFollowedIt) {
+  write_to_all(format_insert("a", get_time()) + " AND TTL 1");
+  write_to_all(
+      fmt::format("INSERT INTO t (k, c, v) VALUES ('a', 1, 'x') USING TTL 86400 AND TIMESTAMP {}",
+                  get_time() / GetParam()));
+  simulation.run_for(3s);
+  try_purge();
+  write_to_all(format_insert("b", get_time() / GetParam()));
+  EXPECT_THAT(select_values("b"), ElementsAre("value"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Units, StrayTimestampTest,
+                         testing::Values(1'000, 1'000'000, 1'000'000'000'000));
+
 TEST_F(TimestampFloorTest, DeletionBelowTheFloorIsAccepted) {
   write_to_all(format_insert("b", 1));
   delete_partition(start_time_);

@@ -1,0 +1,19 @@
+# Expired cells made tables with timestamps in other units refuse correct writes
+
+**Found by** an independent model that tested the [purging of expired cells](older-write-beats-purged-expired-cell.md). It was a regression of that fix: release 0.4.0 had the same defect only for deletions.
+
+**Symptom.** A table with TTLs and timestamps in milliseconds refused an event that was one hour late, whatever its `max_write_age_seconds`. One row that was dated a day ahead made it refuse all writes for a day.
+One expired insert with a default timestamp, as from `cqlsh`, made it refuse all writes until a `TRUNCATE`. The same happened with seconds, and the last with version numbers too.
+
+**Cause.** The bound of the floor was `now - max_write_age_seconds` in microseconds, which bounds nothing in a coarser unit.
+
+**Fix.** `FloorCandidates` infers the unit of each statistics bucket from its magnitude, and scales the bound. It takes the coarsest unit of the buckets that have the same or a later purge time, so a stray timestamp is measured in the unit of the writes that followed it.
+A floor that rises less is always safe: it only keeps tombstones.
+
+Rejected on paper: to raise no floor outside microseconds keeps the keys of such tables for ever. To keep the floor below the lowest live timestamp lets one row without a TTL stop all purging.
+
+**Cost.** Tombstones with timestamps in seconds or milliseconds now wait for `max_write_age_seconds` like the others. Those with version numbers from about 1.8 billion to 100 billion look like future seconds, and stay.
+
+**What remains.** A stray timestamp still raises the floor if no deletion or expiring value has followed it on its core, and version numbers above 10^9 can look like past times.
+
+**Tests.** `TimestampFloorTest.WriteAgeAppliesToTimestampsInMilliseconds`, `StrayTimestampTest`.

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+
+#include "storage/sstable/purge_statistics.h"
+
+namespace widecore::convergence {
+
+// Chooses the timestamp floor that lets a core purge a table's tombstones and expired cells,
+// without refusing the table's present writes. Their timestamps may be Unix times in seconds,
+// milliseconds or microseconds, or version numbers.
+class FloorCandidates {
+ public:
+  // Only buckets before `horizon` raise the floor, and not past the Unix time `max_seconds`.
+  FloorCandidates(WallSeconds horizon, int64_t max_seconds)
+      : horizon_(horizon), max_seconds_(max_seconds) {}
+
+  // Call it for all SSTables of the table, before find_floor().
+  void record_units(const storage::PurgeStatistics& statistics);
+  // Returns the floor that one SSTable needs, or kMissingTimestamp.
+  Timestamp find_floor(const storage::PurgeStatistics& statistics) const;
+
+ private:
+  // 0 stands for version numbers.
+  static constexpr std::array<int64_t, 4> kTicksPerSecond = {0, 1, 1'000, 1'000'000};
+
+  static size_t get_unit_index(Timestamp timestamp);
+
+  const WallSeconds horizon_;
+  const int64_t max_seconds_;
+  // For each unit, the latest purge time of a bucket with such timestamps.
+  std::array<uint64_t, kTicksPerSecond.size()> latest_purge_times_{};
+};
+
+}  // namespace widecore::convergence
