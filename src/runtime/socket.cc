@@ -153,6 +153,10 @@ Duration Socket::get_transmission_idle_time() const {
   return stream_->get_transmission_idle_time();
 }
 
+uint64_t Socket::get_sent_offset() const { return stream_->get_sent_offset(); }
+
+OutputDelivery Socket::get_output_delivery() const { return stream_->get_output_delivery(); }
+
 Task<bool> Socket::drain_output(size_t max_unsent_bytes, MonotonicTime deadline) {
   SocketStream& stream = *stream_;
   while (stream.state_ != SocketStream::State::failed) {

@@ -36,6 +36,13 @@ struct ArrivedInput {
   bool has_ended = false;  // The peer's end of stream or reset has arrived too.
 };
 
+// What TCP knows about the output that the kernel has accepted.
+struct OutputDelivery {
+  uint64_t acknowledged_offset = 0;
+  Duration min_round_trip{};
+  bool is_receiver_full = false;  // The output waits for the peer to read, and not for the network.
+};
+
 // Returns `interval`, which is meant for a fully loaded core, reduced for the current load.
 Duration scale_batching_interval(Duration interval);
 
@@ -128,6 +135,10 @@ class Socket {
   // to 4 MiB is free, so that size is constant for seconds while a slow peer reads. This is a
   // system call.
   Duration get_transmission_idle_time() const;
+  // The TCP bytes that the kernel has accepted.
+  uint64_t get_sent_offset() const;
+  // This is a system call.
+  OutputDelivery get_output_delivery() const;
   // Waits until get_unsent_bytes() is at most `max_unsent_bytes`. Returns false if the connection
   // ended or `deadline` expired first.
   Task<bool> drain_output(size_t max_unsent_bytes = 0, MonotonicTime deadline = kNoDeadline);

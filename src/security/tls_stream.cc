@@ -55,6 +55,8 @@ class TlsStream final : public SocketStream {
   Duration get_transmission_idle_time() const override {
     return transport_.get_transmission_idle_time();
   }
+  uint64_t get_sent_offset() const override { return transport_.get_sent_offset(); }
+  OutputDelivery get_output_delivery() const override { return transport_.get_output_delivery(); }
   uint64_t get_transport_offset(uint64_t input_offset) const override {
     const auto record = find_record(input_offset);
     return record == record_ends_.end() ? 0 : record->transport_offset;

@@ -48,6 +48,8 @@ class SocketStream : public ListNode {
   virtual ArrivedInput get_arrived_input() const = 0;
   virtual uint64_t get_transport_offset(uint64_t input_offset) const { return input_offset; }
   virtual Duration get_transmission_idle_time() const { return Duration::max(); }
+  virtual uint64_t get_sent_offset() const { return sent_offset_; }
+  virtual OutputDelivery get_output_delivery() const = 0;
   uint64_t get_delivered_offset() const { return delivered_offset_; }
   uint64_t get_consumed_offset() const {
     return delivered_offset_ - get_input_size() - staged_input_.size();
@@ -117,6 +119,7 @@ class SocketStream : public ListNode {
   ByteBuffer output_;
   ByteBuffer sending_;
   size_t sent_bytes_ = 0;
+  uint64_t sent_offset_ = 0;
   ConditionVariable output_drained_;
 
   BatchingIntervals intervals_;

@@ -159,6 +159,15 @@ void SimulatedNetwork::consume_input(SimulatedEndpoint& endpoint, size_t size) {
   endpoint.unread_bytes -= size;
 }
 
+OutputDelivery SimulatedNetwork::get_output_delivery(const SimulatedEndpoint& endpoint,
+                                                     uint64_t sent_offset) const {
+  const SimulatedEndpoint& peer = *endpoint.peer;
+  return {sent_offset - (peer.unread_bytes - peer.input.size()),
+          2 * options.min_latency + find_link(*endpoint.host, *peer.host).delay +
+              find_link(*peer.host, *endpoint.host).delay,
+          peer.unread_bytes == kWindowBytes && !peer.input.empty()};
+}
+
 void SimulatedNetwork::close_endpoint(SimulatedEndpoint& endpoint) {
   endpoint.is_closed = true;
   endpoint.notify_owner = nullptr;

@@ -111,6 +111,8 @@ class SimulatedNetwork {
   Duration get_input_age(const SimulatedEndpoint& endpoint) const {
     return events_.get_time() - endpoint.last_input_time;
   }
+  // A byte counts as acknowledged when it arrives.
+  OutputDelivery get_output_delivery(const SimulatedEndpoint& endpoint, uint64_t sent_offset) const;
   void close_endpoint(SimulatedEndpoint& endpoint);
   // Sends a reset to both ends.
   void abort_connection(SimulatedEndpoint& endpoint);

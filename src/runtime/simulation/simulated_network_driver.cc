@@ -53,6 +53,10 @@ class SimulatedStream final : public SocketStream {
             endpoint_->has_input_ended || endpoint_->error_number != 0};
   }
 
+  OutputDelivery get_output_delivery() const override {
+    return endpoint_->network->get_output_delivery(*endpoint_, get_sent_offset());
+  }
+
   void close_transport() override { close_if_open(*endpoint_); }
   void release_stream() override { delete this; }
 

@@ -136,6 +136,16 @@ class UringStream final : public SocketStream {
     return info.tcpi_last_data_sent * 1ms;
   }
 
+  OutputDelivery get_output_delivery() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    if (is_shut_down_ || getsockopt(socket_->get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+      return {.acknowledged_offset = get_sent_offset()};
+    }
+    return {info.tcpi_bytes_acked, std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us,
+            info.tcpi_snd_wnd < std::min(info.tcpi_notsent_bytes, info.tcpi_snd_mss)};
+  }
+
   // Ends the pending requests. The descriptor stays open until then, so that its number is not
   // reused while a queued request names it.
   void close_transport() override {

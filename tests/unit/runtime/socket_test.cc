@@ -50,6 +50,21 @@ TEST_P(SocketTest, SlowReaderBlocksTheWriterAndReceivesEveryByte) {
   });
 }
 
+TEST_P(SocketTest, ReportsAcknowledgedOutputAndAFullReceiver) {
+  run_with_connection([](Socket& client, Socket& server) -> Task<> {
+    server.get_output().append("abc");
+    CO_ASSERT_TRUE(co_await client.wait_for_input(3));
+    while (server.get_output_delivery().acknowledged_offset < 3) co_await sleep_for(1ms);
+    CO_ASSERT_TRUE(co_await server.drain_output());
+    EXPECT_EQ(server.get_sent_offset(), 3U);
+    EXPECT_EQ(server.get_output_delivery().acknowledged_offset, 3U);
+    EXPECT_FALSE(server.get_output_delivery().is_receiver_full);
+
+    server.get_output().append(std::string(48_MiB, 'x'));
+    while (!server.get_output_delivery().is_receiver_full) co_await sleep_for(1ms);
+  });
+}
+
 TEST_P(SocketTest, ClosedSocketReportsItsArrivedInput) {
   run_with_connection([](Socket& client, Socket& server) -> Task<> {
     client.get_output().append("abc");
