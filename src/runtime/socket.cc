@@ -8,7 +8,8 @@
 namespace widecore {
 namespace {
 
-// These bound the capacity of the input buffer of a socket that does not read ahead.
+// These bound the capacity of the input buffer of a socket that has a budget, or does not read
+// ahead.
 constexpr size_t kMaxCapacityRatio = 4;
 constexpr size_t kMaxSlackBytes = 1_KiB;
 
@@ -63,7 +64,8 @@ bool Socket::InputAwaiter::await_ready() {
   if (needs_input) stream.prepare_input();
   // The input budget counts sizes, so a few unconsumed bytes must not retain a large capacity.
   // A reader that is about to suspend elsewhere requests this with min_bytes = 0.
-  if ((needs_input || min_bytes == 0) && stream.is_read_ahead_disabled() &&
+  if ((needs_input || min_bytes == 0) &&
+      (stream.budget_ != nullptr || stream.is_read_ahead_disabled()) &&
       stream.input_.capacity() > kMaxCapacityRatio * stream.get_input_size() + kMaxSlackBytes) {
     stream.input_ = ByteBuffer(stream.input_.view().substr(stream.consumed_bytes_));
     stream.consumed_bytes_ = 0;

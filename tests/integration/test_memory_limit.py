@@ -244,6 +244,19 @@ def test_buffers_of_large_handshake_frames_are_freed(
         check_peak_memory(node)
 
 
+@pytest.mark.parametrize("sent_bytes", [1, 20])
+def test_partial_frames_retain_no_spare_buffer(sent_bytes: int, node: Node) -> None:
+    raise_descriptor_limit()
+    size = 400_000
+    write_values(node, range(1), size)
+    query = make_query_frame("SELECT v FROM ks.t WHERE k = 0")
+    with ExitStack() as stack:
+        reader, *connections = (open_connection(stack, node) for _ in range(2500))
+        for connection in connections:
+            assert len(reader.exchange_frame(query).body) > size
+            connection.socket.sendall(query.encode()[:sent_bytes])
+
+
 def test_idle_connections_that_have_read_a_large_value(node: Node) -> None:
     size = 400_000
     raise_descriptor_limit()

@@ -16,6 +16,7 @@ The node stays at its initial 155 MiB in both cases.
 
 **Cost.** While a core is congested or its input budget is exhausted, other client sockets also allocate their buffers from the block pool. That was not measured.
 
-**Not covered.** A connection that has logged in can still retain a large capacity with a few bytes, by the same code. That was not reproduced.
+**The same after the login.** A further model sent partial frames on 1,500 ready connections, beside one reader of 400 KB values. A node of 128 MiB reached 637 MiB. All client sockets now shrink their buffer when the reader waits, and input that does not wake the reader takes no spare buffer
+(`test_partial_frames_retain_no_spare_buffer`). Complete frames take the same path as before.
 
 **Test.** `test_buffers_of_large_handshake_frames_are_freed`. Without the fix, its three cases reach 166, 186 and 174 MiB, and with it 92 MiB.
