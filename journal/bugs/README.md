@@ -148,6 +148,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 - [A large log record stopped a change of the core count](core-count/core-change-large-record.md)
 - [A change of the core count without space could not be undone](core-count/core-change-without-space.md)
+- [The power losses of a test preceded the move that it tested](core-count/power-loss-test-misses-the-move.md)
 - [An emptied store was imported as intact during a change of the core count](core-count/emptied-retired-store.md)
 - [A change of `cores` dropped the flushed backlog](core-count/flushed-backlog-counts-as-lost.md)
 - [An interrupted change of the core count fills the disk](core-count/interrupted-core-change-fills-disk.md)

@@ -81,11 +81,16 @@ TEST_F(CoreCountTest, PowerLossAtAnyTimeLosesNothing) {
   simulation_.run_for(5s);
   simulation_.isolate_machine(*machines_[kNode]);
   Random& random = simulation_.get_random();
-  for (int start_count = 0, interruption_count = 0; interruption_count < 40; ++start_count) {
-    ASSERT_LT(start_count, 2000) << "too few power losses interrupt the move";
+  int interruption_count = 0;
+  int completion_count = 0;
+  for (int start_count = 0; interruption_count < 40 || completion_count < 3; ++start_count) {
+    ASSERT_LT(start_count, 2000) << "too few power losses interrupt the move, or follow its end";
+    const bool was_moving = has_retired_files();
     start_with_cores(random.draw_between(1, 4));
-    simulation_.run_for(100us * random.draw_between(1, uint64_t{1} << random.draw_between(1, 10)));
+    // A move starts after 0.1 to 0.2 s, and takes 0.3 s. The uptime is up to 1.6 s.
+    simulation_.run_for(100us * random.draw_between(1, uint64_t{1} << random.draw_between(1, 14)));
     interruption_count += has_retired_files();
+    completion_count += was_moving && !has_retired_files();
   }
   simulation_.heal_network();
   wait_for_recovery();
