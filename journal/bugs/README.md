@@ -346,7 +346,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A crash during a move made the node's only disk count as superseded](recovery/crash-during-claim-supersedes-disk.md)
 - [Recovery discarded the last copies of LOCAL_QUORUM writes](recovery/discard-ignores-local-quorum.md)
 - [Recovery discarded the last copies of writes at ONE](recovery/discard-loses-writes-at-one.md)
-- [A witness with an empty disk verifies a rolled-back one (open)](recovery/empty-witness-verifies-disk.md)
+- [A witness with an empty disk verified a rolled-back one](recovery/empty-witness-verifies-disk.md)
 - [A node exits once after a restore of a disk that an empty one had replaced](recovery/exit-of-a-copy-from-before-an-empty-disk.md)
 - [A run on a full disk made the next start count as a rollback](recovery/false-loss-after-full-disk-boot.md)
 - [Intact nodes declared a total loss after 32 restarts](recovery/false-loss-after-many-restarts.md)

@@ -17,7 +17,7 @@ then refused, which hid the real wait reason and failed `accept-data-loss` in fi
 know that. Corrupt blocks whose rows are known to be elsewhere still need no command,
 [except beside a damaged replica](redundant-loss-waits-for-damaged-replica.md).
 
-**Open.** [An empty disk beside an old one](empty-witness-verifies-disk.md) is still rebuilt silently.
+[An empty disk beside an old one](empty-witness-verifies-disk.md) needed a further fix.
 
 **Tests.** `LostQuorumTest.*`. Two tests of `RecoveryTest`, one of `TwoReplicaReceiptTest`, `test_survivor_of_two_lost_disks_recovers_the_quorum` and the simulation's `concurrent_disk_losses` had required the silent rebuild. They now run the command, and
 check the data as before.

@@ -153,8 +153,8 @@ void DiskChecker::compare_position(const std::optional<DiskPosition>& witnessed,
 // The witness forgets its evidence once it has the response, so the loss is saved first.
 // Without a loss the save may fail: peers may need a pull from this disk, which must be checked for
 // that even if it is full.
-Task<Result<DiskPosition>> DiskChecker::handle_observation(rpc::Endpoint source,
-                                                           ObservationRequest request) {
+Task<Result<ObservationResponse>> DiskChecker::handle_observation(rpc::Endpoint source,
+                                                                  ObservationRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id));
   const std::optional<DiskPosition>& witnessed = request.last_position;
   compare_position(witnessed, request.epoch, format_socket_address(source.address));
@@ -163,7 +163,10 @@ Task<Result<DiskPosition>> DiskChecker::handle_observation(rpc::Endpoint source,
     const Result<> committed = co_await commit_losses();
     if (context_.has_total_loss()) CO_RETURN_IF_ERROR(committed);
   }
-  co_return co_await context_.capture_position();
+  // Read before the capture, so that the position includes the replays of the verification.
+  const bool is_verified = context_.is_disk_verified() && context_.are_all_ranges_verified();
+  DiskPosition position = co_await context_.capture_position();
+  co_return ObservationResponse{std::move(position), !is_verified};
 }
 
 }  // namespace widecore::convergence

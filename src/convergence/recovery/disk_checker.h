@@ -25,7 +25,8 @@ class DiskChecker {
   // Records the gained spans as damaged, if the disk has lost data and lacks their gain.
   bool add_forgotten_gains();
   void retain_witnessed_boots(const Uuid& host_id, uint64_t last_boot_id);
-  Task<Result<DiskPosition>> handle_observation(rpc::Endpoint source, ObservationRequest request);
+  Task<Result<ObservationResponse>> handle_observation(rpc::Endpoint source,
+                                                       ObservationRequest request);
 
   RecoveryContext& context_;
   MetadataEpoch checked_plan_epoch_;  // Of the last add_forgotten_gains() that had an effect.

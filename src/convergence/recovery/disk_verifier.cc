@@ -160,6 +160,7 @@ Task<Result<>> DiskVerifier::request_acknowledgement_fence(NodeId peer) {
     context_.active_witnesses[peer] = run;
     context_.peer_boot_ids[peer] = run.boot_id;
   }
+  if (response.has_lost_observations) machine_.record_lost_observations(peer);
   context_.peer_deliveries[peer] = response.delivery_exclusions;
   TableSpans& peer_losses = context_.peer_losses[peer] = {};
   for (const Loss& loss : response.losses) peer_losses.add_span(loss.table_id, loss.span);
@@ -358,6 +359,9 @@ std::string DiskVerifier::describe_missing_replicas() const {
     if (!topology.nodes[peer].is_participant()) return "is being removed";
     if (!context_.get_cluster().is_node_up(peer)) return "is down";
     if (!topology.is_active(peer)) return "is suspended";
+    if (machine_.get_state().evidence.witnesses_without_observations.contains(peer)) {
+      return "has lost its observations of this disk together with its data";
+    }
     return context_.unreachable_peers.contains(peer) ? "is unreachable" : "cannot replay";
   };
   std::string description;

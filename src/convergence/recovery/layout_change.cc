@@ -23,7 +23,7 @@ Task<Result<RecoveryState>> load_state_or_total_loss(std::string path) {
   Result<RecoveryState> state = co_await load_recovery_state(std::move(path));
   if (!is_state_lost(state)) co_return state;
   log_warning("this node has lost data: {}", state.error().message);
-  RecoveryState replacement{.losses = {kTotalLoss}};
+  RecoveryState replacement{.losses = {kTotalLoss}, .reobserved_peers = std::set<NodeId>()};
   replacement.start_boot(get_random()(), {});
   co_return replacement;
 }

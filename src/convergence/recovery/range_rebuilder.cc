@@ -320,7 +320,8 @@ Result<> RangeRebuilder::require_intact_quorums(Job& job) const {
   std::set<NodeId> recovering_sources(job.sources.begin(), job.sources.end());
   std::erase_if(recovering_sources, is_intact);
   return make_error(ErrorCode::not_ready,
-                    "too few replicas are intact, because {} is recovering too; if that lasts, a "
+                    "too few replicas are intact, because {} is recovering too; if that lasts and "
+                    "its status names no other remedy, a "
                     "quorum has lost its data; see the admin command accept-data-loss",
                     cluster::format_node_addresses(metadata->get_topology(), recovering_sources));
 }

@@ -69,6 +69,7 @@ Task<Result<>> RecoveryContext::load_state() {
   } else if (loaded.error().code == ErrorCode::not_found ||
              loaded.error().code == ErrorCode::corruption) {
     add_total_loss(true, loaded.error().message);
+    state.reobserved_peers.emplace();
   } else {
     co_return std::unexpected(loaded.error());
   }
@@ -184,8 +185,7 @@ Task<DiskPosition> RecoveryContext::capture_position() {
 }
 
 void RecoveryContext::record_verification_progress() {
-  state.is_last_boot_checked = unverified.is_empty() && (unknown.is_empty() || has_total_loss_) &&
-                               !has_skipped_verification_;
+  state.is_last_boot_checked = are_all_ranges_verified() && !has_skipped_verification_;
   if (!is_feature_enabled(get_metadata()->get_schema(), Feature::strict_verification)) {
     return record_active_witnesses();
   }

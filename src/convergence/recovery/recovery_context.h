@@ -63,6 +63,10 @@ class RecoveryContext {
   // long interval between two calls counts as a pause. So does an isolation from all peers.
   Task<DiskPosition> capture_position();
   bool is_disk_verified() const { return unverified.is_empty() && pending_pull_sources.empty(); }
+  // Includes the ranges that outdated metadata may lack.
+  bool are_all_ranges_verified() const {
+    return unverified.is_empty() && (unknown.is_empty() || has_total_loss_);
+  }
   // Copies what the next boot must know of this one's verification into the state.
   void record_verification_progress();
   // Call if the operator ends the verification without the witnesses that it needs.

@@ -11,11 +11,17 @@
 // The messages of recovery. All travel between the cores 0 of two nodes.
 namespace widecore::convergence {
 
+struct ObservationResponse : DiskPosition {
+  // Whether the disk may lack, at this position, a write that an earlier process has acknowledged.
+  bool is_unverified = false;
+  WIDECORE_FIELDS(boot_id, boot_number, log_positions, gain_count, pause_count, is_unverified)
+};
+
 // From a witness. The receiver durably records a loss if it lacks `last_position`, and responds
 // with its present position.
 struct ObservationRequest {
   static constexpr rpc::Verb kVerb{112, rpc::Lane::control, SchedulingClass::system};
-  using Response = DiskPosition;
+  using Response = ObservationResponse;
 
   Uuid cluster_id;
   MetadataEpoch epoch;
@@ -38,8 +44,9 @@ struct AcknowledgementFenceResponse {
   bool unused_flag = false;
   // The exclusions during which the witness has received all of the sender's data.
   std::set<Exclusion> delivery_exclusions;
+  bool has_lost_observations = false;  // Of the sender. See RecoveryState::reobserved_peers.
   WIDECORE_FIELDS(epoch, purge_state, losses, position, unused_records, unused_flag,
-                  delivery_exclusions)
+                  delivery_exclusions, has_lost_observations)
 };
 
 // To a witness. It observes the sender, durably records its boot, and voids the sender's

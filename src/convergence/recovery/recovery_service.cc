@@ -22,6 +22,7 @@ Task<Result<>> RecoveryService::start_service() {
   if (std::exchange(state.is_new, false) && metadata->get_local_node().has_rejoined) {
     context_.add_total_loss(false, "its disk is empty");
     state.is_rebuilding = true;
+    state.reobserved_peers.emplace();
   }
   // A disk that has booted before may be an old copy of a rebuild, with rows that were purged
   // since.

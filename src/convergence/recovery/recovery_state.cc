@@ -10,7 +10,7 @@
 namespace widecore::convergence {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCRS", 5};
+constexpr RecordFormat kStateFormat{"WCRS", 6};
 
 }  // namespace
 

@@ -146,11 +146,15 @@ struct RecoveryState {
   LogPositions unused_positions;  // Keeps the field order of format version 4.
   // Those of the present exclusions, and of the last one of each node that has resumed.
   std::map<Exclusion, Waiver> waivers;
+  // Set from the loss of this state until it has all neighbors: the peers that were observed since
+  // then with a verified disk. The loss may have removed the only evidence of any other's rollback.
+  std::optional<std::set<NodeId>> reobserved_peers;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
                   copying_plan_epoch, is_last_boot_witnessed, gain_count, total_loss_boot_number,
                   resumption_placement_epoch, active_witnesses, boots_by_witness, unused_boot_id,
                   unverified_spans, is_last_boot_checked, first_unchecked_sequences,
-                  missed_purge_state, may_have_backdated_writes, unused_positions, waivers)
+                  missed_purge_state, may_have_backdated_writes, unused_positions, waivers,
+                  reobserved_peers)
 
   // Ends the last boot at `log_positions`, which storage has recovered, and starts another.
   void start_boot(uint64_t boot_id, const LogPositions& log_positions);
@@ -162,6 +166,10 @@ struct RecoveryState {
   // Whether `run` of `peer` has been observing since this state of
   // the disk. Any other witness may have missed a later state.
   bool has_active_witness(NodeId peer, ObservationRun run) const;
+  // Whether this node may have lost a later position of `peer` than it knows, or the writes since.
+  bool has_lost_observations(NodeId peer) const {
+    return reobserved_peers && !reobserved_peers->contains(peer);
+  }
   // Call if includes_position() is false, and record a total loss. The witness then replaces
   // `witnessed` by a position of the present boot, which no earlier copy of the disk includes.
   void record_missing_position(const DiskPosition& witnessed);

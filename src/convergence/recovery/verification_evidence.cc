@@ -42,12 +42,15 @@ bool VerificationEvidence::covers_span(const cluster::ClusterMetadata& metadata,
     return true;
   }
   // One replica must have compared the disk with its purge state.
-  const auto is_witness = [&](NodeId peer) { return witnesses.contains(peer); };
-  if (!part.other_replicas.empty() && std::ranges::none_of(part.other_replicas, is_witness)) {
+  const auto has_answered = [&](NodeId peer) { return witnesses.contains(peer); };
+  if (!part.other_replicas.empty() && std::ranges::none_of(part.other_replicas, has_answered)) {
     return false;
   }
   if (is_first_boot || has_total_loss) return true;
 
+  const auto is_witness = [&](NodeId peer) {
+    return has_answered(peer) && !witnesses_without_observations.contains(peer);
+  };
   const auto is_gaining = [&](NodeId peer) {
     return std::ranges::count(part.gaining_replicas, peer) != 0;
   };

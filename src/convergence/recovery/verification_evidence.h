@@ -34,6 +34,9 @@ struct VerificationEvidence {
   // The exclusions that a log barrier has shown, if the process has passed one.
   std::optional<std::set<Exclusion>> barrier_exclusions;
   std::set<RelayedWitness> relayed_witnesses;
+  // These have lost a disk since they last observed this node with a verified one. They fence and
+  // replay like others, but cannot reveal a rollback, or send the writes that it has lost.
+  std::set<NodeId> witnesses_without_observations;
   // No earlier process has written to the tables from this id on. Unset while that is unknown.
   std::optional<TableId> first_new_table_id;
 

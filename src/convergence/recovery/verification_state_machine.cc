@@ -122,6 +122,11 @@ void VerificationStateMachine::record_continuous_witness(NodeId witness) {
   state_.evidence.continuous_witnesses.insert(witness);
 }
 
+void VerificationStateMachine::record_lost_observations(NodeId witness) {
+  if (get_progress(witness) == WitnessProgress::replayed) return;
+  state_.evidence.witnesses_without_observations.insert(witness);
+}
+
 void VerificationStateMachine::record_delivery(Exclusion exclusion, RelayedWitness witness) {
   deliveries_.emplace(exclusion, witness);
   apply_deliveries();
@@ -206,7 +211,9 @@ DiskAssessment VerificationStateMachine::assess_disk(const cluster::ClusterMetad
     assessment.missing_replicas.insert(part.dead_replicas.begin(), part.dead_replicas.end());
   }
   std::erase_if(assessment.missing_replicas, [&](NodeId peer) {
-    return get_progress(peer) >= WitnessProgress::pulling || evidence.is_waived(peer);
+    return (get_progress(peer) >= WitnessProgress::pulling &&
+            !evidence.witnesses_without_observations.contains(peer)) ||
+           evidence.is_waived(peer);
   });
   return assessment;
 }

@@ -40,7 +40,7 @@ struct DiskAssessment {
   TableSpans unproven;
   // While there are any, the node serves no reads at all.
   std::set<NodeId> pull_sources;
-  // The replicas of the unverified spans that have not replayed, and have no waiver.
+  // The replicas of the unverified spans that do not count as witnesses, and have no waiver.
   std::set<NodeId> missing_replicas;
   size_t unverified_span_count = 0;
   bool has_verified_shared_span = false;  // Whether a span with other replicas is verified.
@@ -78,6 +78,9 @@ class VerificationStateMachine {
   void handle_pull_outcome(NodeId witness, bool has_succeeded);
   void record_relayed_witness(RelayedWitness witness);
   void record_continuous_witness(NodeId witness);
+  // The fence of `witness` has reported that. It has no effect on an earlier process that has
+  // replayed.
+  void record_lost_observations(NodeId witness);
   // `witness.relay` received the writes of `witness.source` during `exclusion` of the local node.
   void record_delivery(Exclusion exclusion, RelayedWitness witness);
   void record_log_barrier(const std::set<Exclusion>& exclusions);

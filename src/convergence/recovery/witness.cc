@@ -73,6 +73,12 @@ Task<> Witness::run_observation_loop() {
       neighbors_ = list_replica_neighbors(*metadata);
       neighbors_epoch = metadata->get_epoch();
     }
+    // The metadata of an empty disk may lack neighbors until its losses have been copied.
+    if (auto& reobserved = context_.state.reobserved_peers;
+        reobserved && context_.state.losses.empty() &&
+        std::ranges::includes(*reobserved, neighbors_)) {
+      reobserved.reset();
+    }
     // These captures block on a frozen core while other cores acknowledge writes. The witnessed
     // positions are then outdated, so this wait must not cause decline_fence().
     const DiskPosition local_position = co_await context_.capture_position();
@@ -87,7 +93,8 @@ Task<> Witness::run_observation_loop() {
     const size_t turn_count = (peers.size() - 1) / kIdleObservationsPerPeriod + 1;
     size_t turn = period;
     for (const NodeId peer : peers) {
-      const bool has_turn = turn++ % turn_count == 0 || peers_with_copies.contains(peer);
+      const bool has_turn = turn++ % turn_count == 0 || peers_with_copies.contains(peer) ||
+                            context_.state.has_lost_observations(peer);
       if (!context_.get_cluster().is_node_up(peer)) continue;
       LogPositions progress = local_position.log_positions;
       for (const auto& core_cursors : cursors->by_core) {
@@ -159,7 +166,7 @@ std::optional<DiskPosition> Witness::find_witnessed_position(NodeId peer) const 
 }
 
 // The peer first compares its disk with the position that was witnessed last.
-Task<Result<DiskPosition>> Witness::request_position(NodeId peer) {
+Task<Result<ObservationResponse>> Witness::request_position(NodeId peer) {
   return context_.call_node(peer,
                             ObservationRequest{.epoch = context_.get_metadata()->get_epoch(),
                                                .last_position = find_witnessed_position(peer)},
@@ -178,9 +185,9 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
   PeerState& state = peers_[peer];
   const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
   const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
-  Result<DiskPosition> response = co_await request_position(peer);
+  Result<ObservationResponse> response = co_await request_position(peer);
   if (!response && !state.first_failure_time) state.first_failure_time = get_monotonic_time();
-  CO_ASSIGN_OR_RETURN(const DiskPosition position, std::move(response));
+  CO_ASSIGN_OR_RETURN(const ObservationResponse position, std::move(response));
   state.first_failure_time.reset();
   const bool has_restarted =
       last_position ? last_position->boot_id != position.boot_id : position.boot_number > 1;
@@ -200,7 +207,10 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
     co_await track_log_wait(rewind_cursors(peer));
     state.rewind_time = get_monotonic_time();
   }
-  context_.state.witnessed_positions[peer] = position;
+  context_.state.witnessed_positions[peer] = static_cast<const DiskPosition&>(position);
+  if (context_.state.reobserved_peers && !position.is_unverified) {
+    context_.state.reobserved_peers->insert(peer);
+  }
   // Only with a peer can this node complete a quorum write that the others miss.
   for (const NodeId neighbor : neighbors_) {
     if (is_peer_absent(neighbor)) context_.active_witnesses[neighbor] = {};
@@ -310,6 +320,7 @@ Task<Result<AcknowledgementFenceResponse>> Witness::handle_acknowledgement_fence
   AcknowledgementFenceResponse response{context_.get_metadata()->get_epoch(),
                                         context_.purge.get_state(), context_.state.losses,
                                         std::move(position)};
+  response.has_lost_observations = context_.state.has_lost_observations(request.node);
   for (const auto& [exclusion, waiver] : context_.state.waivers) {
     if (waiver.delivered_sources.contains(request.node)) {
       response.delivery_exclusions.insert(exclusion);
@@ -378,6 +389,9 @@ Task<Result<WitnessReport>> Witness::handle_report(WitnessReportRequest request)
   }
   if (co_await holds_on_any_core(&replication::CatchUpService::would_need_pull, request.peer)) {
     co_return make_error(ErrorCode::not_ready, "the witness has dropped writes from its backlog");
+  }
+  if (context_.state.has_lost_observations(request.peer)) {
+    co_return make_error(ErrorCode::not_ready, "the witness has lost its observations");
   }
   co_return WitnessReport{context_.get_metadata()->get_epoch(), context_.purge.get_state(),
                           find_witnessed_position(request.peer)};

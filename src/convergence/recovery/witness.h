@@ -56,7 +56,7 @@ class Witness {
   Task<> observe_in_background(NodeId peer, std::shared_ptr<const Cursors> cursors,
                                LogPositions progress);
   std::optional<DiskPosition> find_witnessed_position(NodeId peer) const;
-  Task<Result<DiskPosition>> request_position(NodeId peer);
+  Task<Result<ObservationResponse>> request_position(NodeId peer);
   // `cursors` are from before the call. The observation is saved in the background if that is slow.
   Task<Result<>> observe_peer(NodeId peer, std::shared_ptr<const Cursors> cursors);
   // Like observe_peer(), without waiting for the save.

@@ -196,6 +196,8 @@ TEST_F(TwoReplicaReceiptTest, RebuildBesideUnverifiedReplicasLeavesARestoreCompl
   cluster_.start_all_nodes();
   simulation_.run_for(30s);
   simulation_.heal_network();
+  // Node 1 has lost its observations of the other disks.
+  ASSERT_OK(run_command(0, "confirm-disks"));
   for (const size_t index : cluster_.list_active_nodes()) start_node(index);
   ASSERT_EQ(select_rows("SELECT JSON k FROM ks.t").size(), 10 * kRowCount);
   EXPECT_EQ(get_command_error(0, "check-restore"), "");

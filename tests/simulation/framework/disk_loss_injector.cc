@@ -28,6 +28,7 @@ constexpr Duration kCopyTimeout = 5s;
 constexpr int kMaxImageCount = 200;
 constexpr Duration kAcceptancePeriod = 3s;
 constexpr std::string_view kDamagedQuorumWaitReason = "too few replicas are intact, because";
+constexpr std::string_view kLostObservationsWaitReason = "has lost its observations of this disk";
 constexpr std::string_view kLostBacklogWaitReason =
     "this disk predates a purge round, has lost the backlog of later writes, and has rows that no "
     "intact replica has";
@@ -176,6 +177,7 @@ void DiskLossInjector::restore_old_disk() {
   if (old_disks_.at(affected_node_).precedes_data_loss)
     faults_.allow_superseded_exit(affected_node_);
   log_info("restoring the old disk of node{}", affected_node_);
+  last_restored_node_ = affected_node_;
   get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
 }
 
@@ -413,6 +415,21 @@ void DiskLossInjector::accept_damaged_quorums() {
     log_info("the operator runs accept-data-loss on node{}", node);
     cluster_.get_machine(node).spawn_task([&recovery]() -> Task<> {
       std::ignore = co_await recovery.accept_data_loss(/*includes_unverified_ranges=*/false);
+    });
+  }
+}
+
+void DiskLossInjector::confirm_disks_beside_lost_observations() {
+  if (last_restored_node_ && cluster_.has_recovered(*last_restored_node_))
+    last_restored_node_.reset();
+  for (const size_t node : cluster_.list_active_nodes()) {
+    if (node == last_restored_node_ || !cluster_.is_serving(node)) continue;
+    convergence::RecoveryService& recovery = *cluster_.get_first_core(node).recovery;
+    if (!recovery.get_status().wait_reason.contains(kLostObservationsWaitReason)) continue;
+    log_info("the operator confirms the disk of node{}", node);
+    cluster_.get_machine(node).spawn_task([&recovery]() -> Task<> {
+      recovery.trust_disk();
+      co_return;
     });
   }
 }

@@ -30,6 +30,10 @@ class DiskLossInjector {
   // reports that, this restarts the node with an empty disk as an operator would, and returns true.
   bool wipe_old_disk_without_backlog();
 
+  // Runs confirm-disks on the nodes that have rebooted beside a node with a lost disk and wait for
+  // that reason, if their own disks are current.
+  void confirm_disks_beside_lost_observations();
+
   // False from a loss of data until its node reports that it has recovered. Corrupt bytes stay on
   // disk, so after corruption this is always false.
   bool are_disks_complete() const {
@@ -90,6 +94,7 @@ class DiskLossInjector {
   Duration last_settle_time_{};
   bool has_corrupted_disk_ = false;
   bool is_clone_running_ = false;
+  std::optional<size_t> last_restored_node_;  // Until it has recovered.
   // The targets of damage_several_disks() while it runs, and then `nodes_with_corrupted_log_`.
   std::set<size_t> damaged_nodes_;
   Duration next_acceptance_time_{};

@@ -80,6 +80,7 @@ class Scenario {
     const Duration deadline = simulation_.get_elapsed_time() + kRecoveryTimeout;
     for (Duration interval = 20ms;; interval = std::min(2 * interval, 8 * kRetryInterval)) {
       cluster_.confirm_disks_beside_lost_voters();
+      faults_.get_disk_losses().confirm_disks_beside_lost_observations();
       const Result<> result = attempt();
       RETURN_IF_ERROR(get_verdict());
       if (result) return {};

@@ -71,7 +71,7 @@ TEST_F(LostQuorumTest, OneEmptyReplicaIsRebuilt) {
 }
 
 // Node 2 reboots, and node 1, the only witness of its writes of version 3, starts with an empty
-// disk.
+// disk. No node can distinguish an old disk of node 2 from an intact one without those writes.
 class EmptyWitnessTest : public LostQuorumTest {
  protected:
   void SetUp() override {
@@ -80,35 +80,81 @@ class EmptyWitnessTest : public LostQuorumTest {
     old_disk_ = machines_[2]->get_disk().take_snapshot();
     write_all_keys(3, 1);
     simulation_.run_for(3s);
+    witness_disk_ = machines_[1]->get_disk().take_snapshot();
     wipe_node(1);
-    machines_[2]->cut_power();
   }
 
-  // A read that fails, as during a wait for the operator, is not stale.
-  int count_stale_reads_after_restart() {
+  void start_replicas() {
     for (const size_t index : {0, 1, 2}) start_node(index);
+  }
+  void expect_wait_for_confirmation() {
     simulation_.run_for(60s);
-    int stale_count = 0;
-    for (int key = 0; key < kKeyCount; ++key) {
-      const Result<std::string> partition = read_partition(0, key, ConsistencyLevel::quorum);
-      stale_count += partition && *partition != make_partition(key, 3);
-    }
-    return stale_count;
+    EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 3), kKeyCount);
+    EXPECT_THAT(first_cores_[2]->recovery->get_status().wait_reason,
+                testing::ContainsRegex("has lost its observations.*confirm-disks"));
+  }
+  void expect_recovery(int version) {
+    for (const size_t index : {0, 1, 2}) wait_for_recovery(index);
+    EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, version), 0);
   }
 
+  SimulatedDisk::Snapshot witness_disk_;
   SimulatedDisk::Snapshot old_disk_;
 };
 
-TEST_F(EmptyWitnessTest, RebootedIntactDiskServesAllWrites) {
-  EXPECT_EQ(count_stale_reads_after_restart(), 0);
-  EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 3), 0);
+TEST_F(EmptyWitnessTest, RebootedIntactDiskServesAllWritesAfterItsConfirmation) {
+  machines_[2]->cut_power();
+  start_replicas();
+  expect_wait_for_confirmation();
+  confirm_disk(2);
+  expect_recovery(3);
 }
 
-// No node can distinguish this run from one with an intact disk and no writes of version 3.
-TEST_F(EmptyWitnessTest, KnownIssueRebootedOldDiskServesStaleReads) {
-  machines_[2]->get_disk().restore_snapshot(old_disk_);
-  const int stale_count = count_stale_reads_after_restart();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_count, 0), "stale_count");
+TEST_F(EmptyWitnessTest, RestartedProcessNeedsNoOperator) {
+  machines_[2]->kill_process();
+  start_replicas();
+  expect_recovery(3);
+}
+
+TEST_F(EmptyWitnessTest, RebootAfterTheFirstObservationNeedsNoOperator) {
+  start_node(1);
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(1); }, 1min));
+  simulation_.run_for(2s);
+  for (const size_t index : {1, 2}) machines_[index]->cut_power();
+  start_replicas();
+  expect_recovery(3);
+  simulation_.run_for(3s);
+  EXPECT_FALSE(first_cores_[1]->recovery->get_context().state.reobserved_peers);
+}
+
+TEST_F(EmptyWitnessTest, RebootedOldDiskServesNoReads) {
+  restore_disk(2, old_disk_, /*keeps_position_file=*/false);
+  start_replicas();
+  expect_wait_for_confirmation();
+  // The witness has observed the node meanwhile, but with an unverified disk.
+  for (const size_t index : {2, 1}) {
+    machines_[index]->cut_power();
+    start_node(index);
+    expect_wait_for_confirmation();
+  }
+  accept_data_loss(2);
+  expect_recovery(2);
+}
+
+TEST_F(EmptyWitnessTest, WitnessWithACorruptRecoveryStateVerifiesNoDisk) {
+  restore_disk(1, witness_disk_, /*keeps_position_file=*/false);
+  machines_[1]->get_disk().corrupt_byte("/data/recovery_state", 14);
+  restore_disk(2, old_disk_, /*keeps_position_file=*/false);
+  start_replicas();
+  expect_wait_for_confirmation();
+}
+
+TEST_F(EmptyWitnessTest, WitnessBehindABrokenLinkVerifiesNoDisk) {
+  restore_disk(2, old_disk_, /*keeps_position_file=*/false);
+  simulation_.partition_machines(*machines_[1], *machines_[2]);
+  start_replicas();
+  simulation_.run_for(60s);
+  EXPECT_FALSE(first_cores_[2]->recovery->get_status().is_verified);
 }
 
 // After a purge round, node 1 finds a corrupt block whose rows both other replicas have. Node 2 is

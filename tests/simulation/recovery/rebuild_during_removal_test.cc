@@ -97,6 +97,7 @@ TEST_F(RebuildDuringRemovalTest, RebuildWaitsIfOnlyTheDeadNodeMayHaveAWrite) {
   EXPECT_EQ(count_failed_reads(kDamagedNode, ConsistencyLevel::quorum, 1), kKeyCount);
   cancel_replacement();
   start_node(kDeadNode);
+  for (const size_t index : {kDeadNode, kIntactNode}) confirm_disk_beside_empty_witness(index);
   wait_for_recovery(kDamagedNode);
   simulation_.run_for(20s);
   EXPECT_EQ(count_failed_reads(kDamagedNode, ConsistencyLevel::quorum, 1), 0);

@@ -80,6 +80,9 @@ class RecoveryTest : public RepairFixture {
       start_node(index);
     }
     restart_node(2);
+    // The others have lost their observations of this disk.
+    run_on_node(2, 0, [](CoreServices& node) { node.recovery->trust_disk(); });
+    simulation_.run_for(3s);
   }
 
   // Nodes 0 and 1 are a quorum, so neither can tell whether an acknowledged write is gone.

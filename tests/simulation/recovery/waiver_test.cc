@@ -43,12 +43,13 @@ class WaiverTest : public SafetyFixture {
     reboot_from_copy(snapshot);
     simulation_.heal_network();
   }
-  void expect_wait_for_absent_node() {
+  void expect_wait_for_absent_node(bool is_witness_empty = false) {
     simulation_.run_for(2min);
     EXPECT_THAT(first_cores_[kRebooted]->recovery->get_status().wait_reason,
                 HasSubstr("10.0.0.7:7000 is down"));
     EXPECT_FALSE(read_partition(kThird, 0, ConsistencyLevel::quorum));
     start_node(kAbsent);
+    if (is_witness_empty) confirm_disk_beside_empty_witness(kAbsent);
     ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRebooted));
     EXPECT_TRUE(read_from_store(kRebooted, "0") == make_partition(0, 2));
   }
@@ -184,7 +185,7 @@ TEST_F(WaiverTest, EmptyDiskWaitsForASuspendedReplicaThatMayHaveTheOnlyCopy) {
   machines_[kRebooted]->cut_power();
   machines_[kRebooted]->get_disk().wipe_contents();
   start_node(kRebooted);
-  expect_wait_for_absent_node();
+  expect_wait_for_absent_node(/*is_witness_empty=*/true);
 }
 
 TEST_F(WaiverTest, WaitingNodeCoordinatesQuorumWrites) {

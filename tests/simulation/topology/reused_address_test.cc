@@ -90,6 +90,7 @@ TEST_F(ReusedAddressTest, EmptyNodeCountsTheMemberAtItsFormerAddress) {
   start_node(2);
   ASSERT_TRUE(simulation_.run_until([&] { return is_serving(2); }, 1min))
       << first_cores_[2]->cluster->get_start_progress().get_wait_reason();
+  confirm_disk_beside_empty_witness(1);
   wait_for_recovery(2);
   expect_stored_keys(2, 1);
 }
