@@ -164,6 +164,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A failed log write blocked the increments of a core](counters/failed-log-blocks-increments.md)
 - [A deletion from a fast client disabled the deletions of other rows](counters/future-deletion-spreads.md)
 - [An increment after a successful deletion was lost](counters/increment-after-deletion.md)
+- [A deletion after one from a fast clock had no effect](counters/deletion-after-fast-clock.md)
 - [A counter deletion did not keep its timestamp](counters/limited-deletion-timestamp.md)
 - [The manual let a quorum read of a counter go back](counters/read-goes-back.md)
 - [A restore after a return to disk images hid new increments](counters/restore-after-disk-images.md)

@@ -12,7 +12,7 @@
 A strict refusal would reject every client timestamp at a margin of 2 s or less, which the simulation and several tests use.
 Adding a constant to all timestamps would keep copies equal, but a deletion from the future would remove later increments when it is restored after a rollback. Neither was built.
 
-**Cost.** After a deletion from a fast clock, deletions from correct clocks have no effect on that counter for as long as its lead. That is last-write-wins, as in other tables, but a known issue, because release 0.4.0 limited it to a second.
+**Cost.** After a deletion from a fast clock, deletions from correct clocks [had no effect](deletion-after-fast-clock.md) for as long as its lead, and are now refused.
 A review found that the test of this had been weakened. Since then a lead above `purge_margin_s` is refused, where 72 hours were accepted.
 
 **Tests.** `CounterTest.RepeatedDeletionRemovesNoLaterIncrement`, `DeletionThroughASlowNodeKeepsItsTimestamp` and `test_delayed_copy_of_a_deletion_removes_no_increment`, which is an expected failure with a margin of 4 s.

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cluster/cluster_service.h"
+#include "cql/execution/counter_deletion.h"
 #include "model/merge.h"
 #include "model/partition_transform.h"
 #include "model/table_change.h"
@@ -224,6 +225,13 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
   if (mutations_.size() > 1) {
     co_await merge_mutations();
     CO_RETURN_IF_ERROR(co_await validate_mutations());
+  }
+  if (has_counter_deletion_) [[unlikely]] {
+    if (Result<> status =
+            co_await check_counter_deletions(services_.coordinator, mutations_, options_);
+        !status) {
+      co_return co_await recover_from_failure(std::move(status.error()));
+    }
   }
   // One mutation is atomic by itself, and so is one that is followed by a copy of a part of it.
   writes_in_order_ = operation_ == OperationKind::batch_log && order_key_forms();

@@ -5,7 +5,9 @@
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
 #include "model/partition_format.h"
+#include "model/partition_writer.h"
 #include "protocol/request.h"
+#include "replication/coordinator.h"
 #include "runtime/unix_time.h"
 #include "server/admin/admin_client.h"
 #include "simulation/framework/direct_request.h"
@@ -20,6 +22,11 @@ using enum ConsistencyLevel;
 using testing::ElementsAre;
 
 MATCHER(is_unavailable, "") { return !arg && arg.error().code == ErrorCode::unavailable; }
+
+MATCHER(is_outdated_deletion, "") {
+  return !arg && arg.error().code == ErrorCode::not_ready &&
+         arg.error().message.contains("before that of an increment");
+}
 
 size_t count_cells(CellCursor cursor) {
   size_t cell_count = 0;
@@ -60,21 +67,30 @@ class CounterTest : public testing::Test {
     cluster.start_node(node);
   }
 
-  // `clock_offset` gives the request a client timestamp.
-  Result<ByteBuffer> execute_query(size_t node, std::string_view text,
-                                   ConsistencyLevel consistency = quorum,
-                                   std::optional<Duration> clock_offset = {}) {
+  Timestamp make_client_timestamp(Duration clock_offset) {
+    return simulation.run_task(cluster.get_client_machine(), [] {
+      return get_wall_microseconds();
+    }) + to_microseconds(clock_offset);
+  }
+  Result<ByteBuffer> execute_with_timestamp(size_t node, std::string_view text,
+                                            ConsistencyLevel consistency,
+                                            std::optional<Timestamp> timestamp) {
     const auto send_query = [&] {
       protocol::QueryRequest query{text, {.consistency = consistency}};
-      if (clock_offset) {
-        query.parameters.default_timestamp =
-            get_wall_microseconds() + to_microseconds(*clock_offset);
-      }
+      query.parameters.default_timestamp = timestamp;
       ByteBuffer frame;
       protocol::append_request_frame(frame, 0, query);
       return send_direct_request(cluster.get_machine(node).get_address(), std::move(frame), 30s);
     };
     return simulation.run_task(cluster.get_client_machine(), send_query).message;
+  }
+  // `clock_offset` gives the request a client timestamp.
+  Result<ByteBuffer> execute_query(size_t node, std::string_view text,
+                                   ConsistencyLevel consistency = quorum,
+                                   std::optional<Duration> clock_offset = {}) {
+    std::optional<Timestamp> timestamp;
+    if (clock_offset) timestamp = make_client_timestamp(*clock_offset);
+    return execute_with_timestamp(node, text, consistency, timestamp);
   }
   Result<ByteBuffer> add_delta(size_t node, int64_t delta, ConsistencyLevel consistency = quorum,
                                std::optional<Duration> clock_offset = {}) {
@@ -239,12 +255,17 @@ TEST_F(CounterTest, IncrementFollowsAFutureDeletionAtAnyHorizon) {
   }
 }
 
-TEST_F(CounterTest, KnownIssueDeletionAfterOneFromAFastClockHasNoEffect) {
+TEST_F(CounterTest, DeletionAfterOneFromAFastClockIsRefusedUntilItCoversTheCounter) {
   ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, 1min));
   ASSERT_OK(add_delta(0, 10));
   simulation.run_for(2s);
-  ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'"));
-  EXPECT_EQ(read_total(2), 10);
+  for (const std::string_view deletion :
+       {"DELETE FROM ks.t WHERE k = 'k'", "DELETE total FROM ks.t WHERE k IN ('a', 'k')",
+        "BEGIN COUNTER BATCH DELETE FROM ks.t WHERE k = 'k' "
+        "UPDATE ks.t SET total += 1 WHERE k = 'k' APPLY BATCH"}) {
+    EXPECT_THAT(execute_query(1, deletion), is_outdated_deletion()) << deletion;
+    EXPECT_EQ(read_total(2), 10);
+  }
   simulation.run_for(1min);
   ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'"));
   EXPECT_EQ(read_total(2), std::nullopt);
@@ -252,11 +273,14 @@ TEST_F(CounterTest, KnownIssueDeletionAfterOneFromAFastClockHasNoEffect) {
 
 TEST_F(CounterTest, RepeatedDeletionRemovesNoLaterIncrement) {
   for (const Duration offset : std::initializer_list<Duration>{-4min, 0s, 5s, 4min}) {
-    ASSERT_OK(execute_query(0, "DELETE FROM ks.t WHERE k = 'k'", quorum, offset));
+    const Timestamp timestamp = make_client_timestamp(offset);
+    ASSERT_OK(execute_with_timestamp(0, "DELETE FROM ks.t WHERE k = 'k'", quorum, timestamp));
     ASSERT_OK(add_delta(0, 10));
     simulation.run_for(3s);
-    // A copy that is delayed by 3 s, with a slightly lower timestamp.
-    ASSERT_OK(execute_query(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, offset - 3100ms));
+    ASSERT_OK(execute_with_timestamp(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, timestamp));
+    EXPECT_THAT(
+        execute_with_timestamp(1, "DELETE FROM ks.t WHERE k = 'k'", quorum, timestamp - 100'000),
+        is_outdated_deletion());
     EXPECT_EQ(read_total(2), 10) << to_seconds(offset);
   }
 }
@@ -506,14 +530,39 @@ TEST_F(CounterBatchTest, DelayedDeletionRemovesABatchWholeOrNotAtAll) {
       ASSERT_OK(add_batch());
       const Result<ByteBuffer> reply =
           execute_query(1, "DELETE FROM ks.r WHERE k = 0", quorum, -offset);
-      EXPECT_EQ(reply.has_value(), offset < 5min) << to_seconds(offset);
       // The batch follows the deletion of its row, and so every deletion with a lower timestamp.
+      EXPECT_EQ(reply.has_value(), offset < (resets_second_row ? 2s : 5min)) << to_seconds(offset);
       std::vector<std::optional<int64_t>> expected;
-      if (resets_second_row && offset > 2s) expected = {10, 10};
       if (!reply) expected = {11, 10};
       EXPECT_EQ(read_columns(2, "a"), expected) << to_seconds(offset);
     }
   }
+}
+
+TEST_F(CounterBatchTest, OnlyDeletionsOfCountersWithALaterTimestampAreRefused) {
+  // The last row is beyond the first page of the read.
+  constexpr int kRowCount = 20'000;
+  constexpr int kBatchSize = 400;
+  for (int first_row = 0; first_row < kRowCount; first_row += kBatchSize) {
+    ASSERT_OK(execute_query(
+        0, fmt::format("UPDATE ks.r SET a += 1 WHERE k = 0 AND c IN ({})",
+                       fmt::join(std::views::iota(first_row, first_row + kBatchSize), ", "))));
+  }
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.r WHERE k = 0 AND c = 20001", quorum, 1min));
+  ASSERT_OK(execute_query(0, make_update("a += 10", 20001)));
+  ASSERT_OK(execute_query(0, make_update("s += 5, b += 5", 20001)));
+  ASSERT_OK(execute_query(0, make_update("a += 7", 20002)));
+  for (const std::string_view deletion :
+       {"DELETE FROM ks.r WHERE k = 0", "DELETE FROM ks.r WHERE k = 0 AND c >= 20001",
+        "DELETE FROM ks.r WHERE k = 0 AND c < 20002", "DELETE s FROM ks.r WHERE k = 0",
+        "DELETE a FROM ks.r WHERE k = 0 AND c IN (20001, 20002)"}) {
+    EXPECT_THAT(execute_query(1, deletion), is_outdated_deletion()) << deletion;
+  }
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.r WHERE k = 0 AND c < 20001"));
+  EXPECT_THAT(read_columns(2, "a"), ElementsAre(10, 7));
+  ASSERT_OK(execute_query(
+      1, make_batch({"DELETE FROM ks.r WHERE k = 0 AND c > 20001", make_update("a += 1", 20001)})));
+  EXPECT_THAT(read_columns(2, "a"), ElementsAre(11));
 }
 
 TEST_F(CounterBatchTest, StaticCounterStaysSmallWhileItsRowsAreDeleted) {
@@ -667,8 +716,11 @@ class MissedIncrementTest : public CounterBatchTest {
   // Only the disk of node 0 gets `missed`, and its replay cannot read that. The other nodes get
   // `later`, and then node 0 is lost.
   void miss_statements(std::initializer_list<std::string> missed, std::string_view later) {
-    SimulatedMachine& leader = cluster.get_machine(0);
     store_only_on_leader(missed);
+    send_and_lose_leader(later);
+  }
+  void send_and_lose_leader(std::string_view later) {
+    SimulatedMachine& leader = cluster.get_machine(0);
     leader.get_disk().get_options().read_error_probability = 1;
     simulation.run_for(20s);
     cluster.end_isolations();
@@ -680,6 +732,34 @@ class MissedIncrementTest : public CounterBatchTest {
     EXPECT_OK(execute_query(0, later, one));
     simulation.run_for(10ms);
     leader.cut_power();
+  }
+
+  // Writes like a DELETE whose read has preceded the isolation of node 0. The partition has one
+  // row.
+  void delete_column_on_leader(std::string_view column_name) {
+    simulation.run_task(cluster.get_machine(0), [&]() -> Task<> {
+      const server::CoreServices& services = cluster.get_first_core(0);
+      const auto metadata = services.cluster->get_metadata();
+      const auto table = metadata->get_schema().find_table("ks", "r");
+      const std::string key(sizeof(int32_t), '\0');
+      const ReadCommand command{.key = {table->table_id, compute_token(key), key}};
+      ReadResult stored;
+      EXPECT_TRUE(co_await services.store->read_partition(command, stored));
+      EntryCursor entry(parse_partition(stored.partition).entries);
+      while (!entry.is_row() || entry.get_row().cells.empty()) entry.advance();
+      std::array cells{
+          Cell{.column_id = std::ranges::find(table->columns, column_name, &ColumnSchema::name)->id,
+               .is_deleted = true,
+               .liveness = {get_wall_microseconds(), get_wall_seconds()}}};
+      ByteBuffer partition;
+      append_header(partition, {}, {});
+      EntryWriter writer(partition);
+      writer.append_row(entry.get_position(), {}, cells);
+      writer.finish();
+      EXPECT_OK(co_await services.coordinator->write(
+          *metadata->find_replica_map("ks"), {command.key, partition},
+          {.consistency = one, .creation_time = get_wall_seconds()}));
+    });
   }
 
   const std::string increment = make_update("a += 1", 0);
@@ -716,8 +796,9 @@ TEST_F(MissedIncrementTest, LaterIncrementBringsNoBatchWithoutItsDeletion) {
 
 TEST_F(MissedIncrementTest, LaterIncrementBringsNoStatementWithoutItsDeletedColumn) {
   ASSERT_OK(execute_query(0, make_update("a += 100, b += 100", 0), all));
-  miss_statements({make_update("a += 10, b += 10", 0), "DELETE b FROM ks.r WHERE k = 0 AND c = 0"},
-                  increment);
+  store_only_on_leader({make_update("a += 10, b += 10", 0)});
+  delete_column_on_leader("b");
+  send_and_lose_leader(increment);
   EXPECT_THAT(read_columns(1, "a, b"), ElementsAre(101, 100));
 }
 

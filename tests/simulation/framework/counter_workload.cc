@@ -326,8 +326,10 @@ bool CounterWorkload::must_include(const Request& read, const Request& increment
           (read.consistency == ConsistencyLevel::all && keeps_all_disks));
 }
 
-// Timestamps decide, so this holds only if the clocks cannot have reversed the order.
+// A deletion may not find an increment below a quorum. Timestamps then decide, so it covers that
+// only if the clocks cannot have reversed the order.
 bool CounterWorkload::is_covered_by(const Request& increment, const Request& deletion) const {
+  if (increment.is_at_quorum() && increment.precedes(deletion.start_time)) return true;
   return !settings_.has_fault(FaultKind::clock_step) &&
          increment.acknowledgement_time <
              deletion.start_time - deletion.clock_lag - 2 * settings_.max_clock_skew;
