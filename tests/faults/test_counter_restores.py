@@ -29,6 +29,8 @@ FAST_PURGING = {"purge_margin_s": 2}
 
 def execute(cluster: LocalCluster, *texts: str, level: str = "QUORUM", index: int = 0) -> None:
     session = cluster.open_session(cluster.nodes[index])
+    # With the margin of FAST_PURGING, the client timestamp of every deletion is too old.
+    session.use_client_timestamp = cluster.options.settings != FAST_PURGING
     try:
         for text in texts:
             consistency = ConsistencyLevel.name_to_value[level]

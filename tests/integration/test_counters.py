@@ -14,7 +14,6 @@ from cassandra.query import UNSET_VALUE, BatchStatement, BatchType
 
 from faults.injection import pause_node
 from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
-from harness.known_issues import assert_promise, expect_failure
 
 CREATE_TABLE = (
     "CREATE TABLE t (p int, c int, s counter STATIC, a counter, b counter, PRIMARY KEY (p, c))"
@@ -234,9 +233,7 @@ def test_restore_counts_each_increment_once(
     assert select_rows(session, "SELECT a FROM ks.t") == [(109,)]
 
 
-@pytest.mark.parametrize(
-    "purge_margin_s", [10, pytest.param(4, marks=expect_failure("an old timestamp is raised"))]
-)
+@pytest.mark.parametrize("purge_margin_s", [10, 4, 1])
 def test_delayed_copy_of_a_deletion_removes_no_increment(
     start_cluster: Callable[[ClusterOptions], LocalCluster], purge_margin_s: int
 ) -> None:
@@ -257,4 +254,4 @@ def test_delayed_copy_of_a_deletion_removes_no_increment(
     try_deletion()
     session.execute(ADD_ONE)
     try_deletion()
-    assert_promise(select_rows(session, "SELECT a FROM t") == [(1,)], "the increment is lost")
+    assert select_rows(session, "SELECT a FROM t") == [(1,)]

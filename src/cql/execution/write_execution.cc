@@ -19,10 +19,6 @@ namespace {
 
 using protocol::OperationKind;
 
-// Below this purge margin, ordinary delays would refuse the deletions of counters. So a timestamp
-// that is at most kMaxRaisedDeletionLag old is raised instead; see docs/known-issues.md.
-constexpr Duration kMinStrictPurgeMargin = 10s;
-constexpr Duration kMaxRaisedDeletionLag = 30s;
 // Release 0.4.0 lowers a counter timestamp that is further ahead of its coordinator's clock.
 constexpr Duration kMaxLegacyCounterLead = 1s;
 
@@ -274,20 +270,20 @@ Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan, Timesta
   // A deletion must cover all settled shards, or it could split a statement. The horizon stays a
   // margin before every write that can still arrive.
   const Duration max_lag = services_.options.purge_margin - kSettledCounterOffset * 1us;
-  if (is_deletion(plan)) {
-    // Raising the timestamp instead would let a repeated copy remove later increments.
+  if (is_deletion(plan)) mutations_.record_counter_deletion();
+  // Raising a client's timestamp instead would let a repeated copy remove later increments.
+  if (is_deletion(plan) && default_timestamp_) {
     const Duration lag = (time_.earliest - std::max<Timestamp>(timestamp, 0)) * 1us;
-    const bool is_strict = services_.options.purge_margin >= kMinStrictPurgeMargin;
-    if (lag > (is_strict ? max_lag : kMaxRaisedDeletionLag)) {
-      return make_error(ErrorCode::not_ready,
-                        "the timestamp of a deletion in counter table {}.{} is {} s before this "
-                        "node's clock, which purge_margin_s does not allow; correct the clock, or "
-                        "send no client timestamp",
-                        plan.table->keyspace, plan.table->name, lag / 1s);
+    if (lag > max_lag) {
+      return make_error(
+          ErrorCode::not_ready,
+          "the timestamp of a deletion in counter table {}.{} is {} ms before this "
+          "node's clock, which purge_margin_s does not allow above {} ms; correct the clock, "
+          "raise purge_margin_s, or send no client timestamp",
+          plan.table->keyspace, plan.table->name, lag / 1ms, max_lag / 1ms);
     }
-    // Until its timestamp has passed, it keeps further deletions from resetting the counter.
-    const Duration max_lead = is_strict ? services_.options.purge_margin : kMaxRaisedDeletionLag;
-    if (timestamp > time_.latest + to_microseconds(max_lead)) {
+    // Until its timestamp has passed, further deletions of the counter may be refused.
+    if (timestamp > time_.latest + to_microseconds(services_.options.purge_margin)) {
       return make_error(ErrorCode::not_ready,
                         "the timestamp of a deletion in counter table {}.{} is {} s after this "
                         "node's clock, which purge_margin_s does not allow; correct the clock, or "
@@ -295,7 +291,6 @@ Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan, Timesta
                         plan.table->keyspace, plan.table->name,
                         (timestamp - time_.latest) / 1'000'000);
     }
-    mutations_.record_counter_deletion();
   }
   timestamp = std::max(timestamp, time_.earliest - to_microseconds(max_lag));
   if (request_kind_ != OperationKind::write || !is_deletion(plan)) {
