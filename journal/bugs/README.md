@@ -184,7 +184,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Some literals and JSON values differed from Cassandra's](cql/cassandra-literal-forms.md)
 - [Two lists with one timestamp became a list that nobody wrote](cql/concatenated-lists.md)
 - [`DESCRIBE ALIASES` failed in cqlsh](cql/describe-aliases-in-cqlsh.md)
-- [A failed deletion was read, and then undone by the move of legacy keys (open)](cql/failed-deletion-undone-by-key-move.md)
+- [A failed deletion was read, and then undone by the move of legacy keys](cql/failed-deletion-undone-by-key-move.md)
 - [uuid() and now() repeated, and had no order](cql/generated-uuids.md)
 - [`IN` omitted a partition whose decimal key equals another](cql/in-omits-equal-decimal-key.md)
 - [An isolated non-replica fails Node.js requests that bind a user type](cql/isolated-non-replica-fails-prepare.md)

@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_service.h"
 #include "cql/execution/counter_deletion.h"
+#include "model/legacy_keys.h"
 #include "model/merge.h"
 #include "model/partition_transform.h"
 #include "model/table_change.h"
@@ -71,6 +72,12 @@ ConsistencyLevel raise_to_each_quorum(ConsistencyLevel requested, const ReplicaM
   if (requested == serial || requested == local_serial) return requested;
   if (!needs_all_replicas) return each_quorum;
   return replica_map.get_next_placement() == nullptr ? requested : all;
+}
+
+// The move of legacy keys may have copied that partition, and then discards its later writes. So a
+// read must not find a write there unless the normalized key has it too.
+bool has_normalized_key(const TableMutation& pending) {
+  return !normalize_legacy_key(*pending.table, pending.mutation.key.bytes);
 }
 
 bool needs_new_plan(const Result<>& status) {
@@ -198,7 +205,8 @@ bool MutationSet::order_key_forms() {
   }
   ByteBuffer merged;
   merge_partitions(std::array{first.partition, second.partition}, merged);
-  if (merged.view() == second.partition) std::swap(mutations_[0], mutations_[1]);
+  if (merged.view() != first.partition && merged.view() == second.partition)
+    std::swap(mutations_[0], mutations_[1]);
   return merged.view() == mutations_[0].mutation.partition;
 }
 
@@ -225,6 +233,7 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
   if (mutations_.size() > 1) {
     co_await merge_mutations();
     CO_RETURN_IF_ERROR(co_await validate_mutations());
+    if (!key_forms_.empty()) std::ranges::partition(mutations_, has_normalized_key);
   }
   if (has_counter_deletion_) [[unlikely]] {
     if (Result<> status =
@@ -415,8 +424,11 @@ Task<Result<>> MutationSet::write_all_mutations(replication::RequestOptions opti
   progress_.resize(mutations_.size(), Progress::not_stored);
   for (std::span<const TableMutation> rest = mutations_; !rest.empty() && status;) {
     std::vector<Task<Result<>>> writes;
-    std::vector<replication::RequestTrace> traces(
-        writes_in_order_ ? 1 : std::min(rest.size(), kMaxConcurrentWrites));
+    auto group = rest.first(writes_in_order_ ? 1 : std::min(rest.size(), kMaxConcurrentWrites));
+    if (!key_forms_.empty() && has_normalized_key(group.front())) {
+      group = {group.begin(), std::ranges::find_if_not(group, has_normalized_key)};
+    }
+    std::vector<replication::RequestTrace> traces(group.size());
     writes.reserve(traces.size());
     for (size_t index = 0; index < traces.size(); ++index) {
       writes.push_back(write_mutation(rest[index], options, traces[index]));

@@ -31,7 +31,8 @@ class MutationSet {
   void record_json_insert() { has_json_insert_ = true; }
   // Every later increment must find the deletion, so it needs a majority in each datacenter.
   void record_counter_deletion() { has_counter_deletion_ = true; }
-  // The two keys are forms of one partition key; see cql/execution/legacy_keys.h.
+  // The two keys are forms of one partition key; see cql/execution/legacy_keys.h. All legacy keys
+  // are then written after the others.
   void record_key_forms(Bytes first, Bytes second) {
     key_forms_ = {std::string(first), std::string(second)};
   }
