@@ -170,6 +170,25 @@ Result<> refresh_aliases(KeyspaceSchema& keyspace) {
   return {};
 }
 
+void mark_earlier_dropped_columns(Schema& schema) {
+  for (auto& [keyspace_name, stored_keyspace] : schema.keyspaces) {
+    auto keyspace = std::make_shared<KeyspaceSchema>(*stored_keyspace);
+    for (const auto& [alias_name, alias] : keyspace->aliases) {
+      const TableSchema& read_table = *keyspace->tables.at(alias->target_tables[0]);
+      if (read_table.next_column_id == read_table.columns.size()) continue;
+      for (const std::string& name : std::span(alias->target_tables).subspan(1)) {
+        auto table = std::make_shared<TableSchema>(*keyspace->tables.at(name));
+        for (const ColumnSchema& column : table->columns) {
+          if (read_table.find_column(column.name) == nullptr)
+            table->outdated_column_ids.insert(column.id);
+        }
+        keyspace->tables[name] = std::move(table);
+        stored_keyspace = keyspace;
+      }
+    }
+  }
+}
+
 const TableSchema* find_alias_of_table(const KeyspaceSchema& keyspace,
                                        std::string_view table_name) {
   for (const auto& [name, alias] : keyspace.aliases) {

@@ -25,6 +25,10 @@ Result<> check_alias_transition(const TableSchema& old_alias, const TableSchema&
 // Defines the aliases again whose tables have changed. Errors: those of define_alias().
 Result<> refresh_aliases(KeyspaceSchema& keyspace);
 
+// Call when Feature::outdated_alias_columns is enabled. Earlier drops have left no names, so if the
+// read table of an alias has lost any column, this marks all that only its other tables have.
+void mark_earlier_dropped_columns(Schema& schema);
+
 // Returns the alias that writes the table `table_name`, or nullptr. A table has at most one.
 const TableSchema* find_alias_of_table(const KeyspaceSchema& keyspace, std::string_view table_name);
 // Returns the least and the greatest TableSchema::max_missed_timestamp of the tables of `alias`.

@@ -1,15 +1,14 @@
-"""Open bug: an alias that has two tables during the upgrade from 0.4.0."""
+"""An alias that has two tables during the upgrade from 0.4.0."""
 
 from pathlib import Path
 
+import pytest
 from cassandra import InvalidRequest
 
 from harness.cluster import ClusterOptions, create_keyspace, select_rows
-from harness.known_issues import assert_promise, expect_failure
 from harness.releases import run_release_cluster, upgrade_all_nodes
 
 
-@expect_failure("a column is marked as outdated only if its drop follows feature level 6")
 def test_column_dropped_before_the_upgrade_does_not_return(tmp_path: Path) -> None:
     with run_release_cluster("0.4.0", tmp_path, ClusterOptions(1, 1, "128M")) as cluster:
         session = cluster.open_session()
@@ -25,11 +24,13 @@ def test_column_dropped_before_the_upgrade_does_not_return(tmp_path: Path) -> No
             session.execute(text)
         upgrade_all_nodes(cluster)
         session = cluster.open_session()
-        try:
+        with pytest.raises(InvalidRequest, match="still has the values"):
             session.execute("ALTER TABLE ks.tuesday ADD old int")
-        except InvalidRequest as error:
-            assert "still has the values" in str(error)
-            return
-        session.execute("ALTER ALIAS ks.features FOR monday ALSO WRITE tuesday")
-        rows = select_rows(session, "SELECT old FROM ks.features")
-        assert_promise(rows == [(None,)], f"the dropped column has {rows}")
+        for text in (
+            "ALTER TABLE ks.monday DROP old",
+            "ALTER TABLE ks.monday ADD old int",
+            "ALTER TABLE ks.tuesday ADD old int",
+            "ALTER ALIAS ks.features FOR monday ALSO WRITE tuesday",
+        ):
+            session.execute(text)
+        assert select_rows(session, "SELECT v, old FROM ks.features") == [(1, None)]

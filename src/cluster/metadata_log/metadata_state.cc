@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "base/checksum.h"
+#include "model/alias.h"
 #include "model/features.h"
 
 namespace widecore::cluster {
@@ -109,6 +110,10 @@ void apply_command(MetadataState& state, const AdmissionCommand& command) {
           {.table_id_limit = schema->next_table_id,
            .has_former_horizons = is_feature_enabled(*state.schema, Feature::first_write_times)});
       schema->timestamp_floors = std::move(floors);
+    }
+    if (is_feature_enabled(*schema, Feature::outdated_alias_columns) &&
+        !is_feature_enabled(*state.schema, Feature::outdated_alias_columns)) {
+      mark_earlier_dropped_columns(*schema);
     }
     if (is_feature_enabled(*schema, Feature::log_history) && state.history.segments.empty()) {
       state.start_history();
