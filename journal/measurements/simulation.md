@@ -343,4 +343,4 @@ The node served no read of the cold keys for 16 s, until both other replicas had
 When the joining node returned, it reported the later position, and the node began a copy that it did not need. The simulation had just wiped a second disk, so that copy waited for `accept-data-loss`, and the seed failed.
 The simulation still counts a node as recovered before a joining witness has checked it.
 
-**Seed 6684 of `85efcfc1`: a mistake in the simulation, not fixed.** The simulated operator tracks only its last command. A cancellation ended while an earlier `decommission` was still being repeated, so the scenario took the topology for settled, and the node then left as requested.
+**Seed 6684 of `85efcfc1`: a mistake in the simulation.** The simulated operator tracked only its last command. A cancellation ended while an earlier `decommission` was still being repeated, so the scenario took the topology for settled, and the node then left as requested. It now tracks all commands; the schedule of that seed had changed by then, so it could not confirm that.

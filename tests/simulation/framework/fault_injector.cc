@@ -34,6 +34,7 @@ int get_max_count_per_seed(FaultKind kind) {
 bool is_topology_refusal(std::string_view exit_message) {
   return exit_message.contains("this node has been removed from the cluster") ||
          exit_message.contains("belongs to no member of its cluster: the node has been removed") ||
+         exit_message.contains("it has been removed; start it with") ||
          exit_message.contains("the node to replace is up");
 }
 

@@ -85,7 +85,7 @@ bool TopologyOperator::cancel_transition() {
 
 void TopologyOperator::extend_transition() {
   cluster_.get_simulation().run_for(draw_duration(random_, 10ms, 500ms));
-  if (!refresh_view() || !view_->get_topology().is_moving_data() || *is_command_pending_) return;
+  if (!refresh_view() || !view_->get_topology().is_moving_data() || has_pending_command()) return;
   std::vector<size_t> nodes = cluster_.list_active_nodes();
   std::erase_if(nodes, [this](size_t index) {
     return !find_member(index) || find_member(index)->state != MemberState::normal;
@@ -178,9 +178,7 @@ bool TopologyOperator::is_settled() const {
   const cluster::Topology& topology = view_->get_topology();
   const std::vector<size_t> nodes = cluster_.list_active_nodes();
   return !topology.transition && topology.count_participants() == nodes.size() &&
-         (!*is_command_pending_ ||
-          cluster_.get_simulation().get_elapsed_time() > command_deadline_) &&
-         std::ranges::all_of(nodes, [&](size_t index) {
+         !has_pending_command() && std::ranges::all_of(nodes, [&](size_t index) {
            return find_member(index) && find_member(index)->is_participant();
          });
 }
@@ -214,15 +212,22 @@ void TopologyOperator::submit_replication_factor(uint32_t replication_factor) {
 
 void TopologyOperator::submit_command(Command command) {
   if (!cluster_.is_serving(view_node_)) return;
-  is_command_pending_ = std::make_shared<bool>(true);
-  command_deadline_ = cluster_.get_simulation().get_elapsed_time() + kCommandTimeout;
+  const size_t command_id = command_count_++;
+  command_deadlines_[command_id] = cluster_.get_simulation().get_elapsed_time() + kCommandTimeout;
   cluster_.get_machine(view_node_)
-      .spawn_task([command, is_pending = is_command_pending_,
+      .spawn_task([this, command, command_id,
                    &service = *cluster_.get_first_core(view_node_).cluster]() -> Task<> {
         const Result<> outcome = co_await command(service);
         if (!outcome) log_info("the command failed: {}", outcome.error().message);
-        *is_pending = !outcome && outcome.error().code == ErrorCode::timeout;
+        if (outcome || outcome.error().code != ErrorCode::timeout)
+          command_deadlines_.erase(command_id);
       });
+}
+
+bool TopologyOperator::has_pending_command() const {
+  const Duration now = cluster_.get_simulation().get_elapsed_time();
+  return std::ranges::any_of(command_deadlines_,
+                             [&](const auto& entry) { return now <= entry.second; });
 }
 
 }  // namespace widecore::simulation

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -52,6 +53,7 @@ class TopologyOperator {
   void submit_change(cluster::TopologyChange change);
   void submit_replication_factor(uint32_t replication_factor);
   void submit_command(Command command);
+  bool has_pending_command() const;
 
   SimulatedCluster& cluster_;
   const Settings& settings_;
@@ -61,9 +63,9 @@ class TopologyOperator {
   std::optional<size_t> replacement_node_;
   size_t added_node_count_ = 0;
   bool is_node_loss_pending_ = false;
-  // The last command may take effect until it reports an outcome or the deadline expires.
-  std::shared_ptr<bool> is_command_pending_ = std::make_shared<bool>(false);
-  Duration command_deadline_{};
+  // The deadline of each command that may still take effect, because it has reported no outcome.
+  std::map<size_t, Duration> command_deadlines_;
+  size_t command_count_ = 0;
 };
 
 }  // namespace widecore::simulation
