@@ -27,6 +27,9 @@ CqlServer::CqlServer(cql::QueryProcessor& processor, cluster::ClusterService& cl
   });
   register_metric_function("widecore_cql_connections", "Open CQL connections.",
                            [this] { return connections_.size(); });
+  register_metric_function("widecore_cql_congested_connections",
+                           "CQL connections whose responses wait for the network.",
+                           [this] { return services_.congestion_monitor.get_connection_count(); });
   register_metric_function("widecore_cql_requests_in_flight", "CQL requests being executed.",
                            [this] { return services_.requests_in_flight.get_pending_count(); });
 }

@@ -90,7 +90,8 @@ def check_bandwidth_shortage(recording: Recording) -> list[Check]:
     seconds = seconds[len(seconds) // 2 :]
     rate = sum(each.successes for each in seconds) / len(seconds)
     return [
-        Check("% of capacity", 100 * rate / recording.notes["capacity_rate"], 80, is_minimum=True)
+        Check("% of capacity", 100 * rate / recording.notes["capacity_rate"], 80, is_minimum=True),
+        Check("recovery s", recording.compute_recovery_s(), 2),
     ]
 
 

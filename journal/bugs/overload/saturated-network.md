@@ -3,6 +3,8 @@
 **Found by** the [run on 1,280 cores](../../measurements/where-the-time-goes.md). No result was wrong. **These bugs are open.** This entry has their causes, and the
 numbers of prototypes that were not merged. Only a client's limit on requests in flight restored throughput. Changes to the hedges reduced traffic and memory, but served no request.
 
+The server has since learnt to [shed the lookups of congested connections](../../design/lookup-throttle.md), which ends the collapse for any driver.
+
 ## Reproduction
 
 `Simulation::set_send_bandwidth()` gives a machine one FIFO queue for all that it sends. It drops nothing, and has no congestion control and no limit on input, so it is only a rough model of a tunnel.

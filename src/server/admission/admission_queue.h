@@ -69,6 +69,10 @@ class AdmissionQueue {
       Request& request;
     };
 
+    struct CountDecrementer {
+      void operator()(size_t* count) const { --*count; }
+    };
+
     FrameOrderNode frame_order_node{*this};
     protocol::FrameHeader header;
     ByteBuffer body;
@@ -82,6 +86,8 @@ class AdmissionQueue {
     std::shared_ptr<void> statement_reservation;       // See StatementCache::reserve_statement().
     bool must_keep_order = false;                      // Set by Client::classify_request().
     std::optional<Duration> timeout;                   // Caches Client::find_timeout().
+    // Set if a LookupThrottle has released the request, and counts it until its end.
+    std::unique_ptr<size_t, CountDecrementer> window_slot;
     // Set by enqueue_request().
     Client* client = nullptr;
     Flow* deferring_flow = nullptr;  // To which a deferred request returns.
@@ -98,6 +104,8 @@ class AdmissionQueue {
 
   explicit AdmissionQueue(Options options);
   void set_max_queue_delay(Duration delay) { options_.max_queue_delay = delay; }
+
+  bool is_shedding_enabled() const { return options_.max_queue_delay != Duration::zero(); }
 
   // Later calls execute_request() or reject_request() of `client`.
   void enqueue_request(Client& client, std::unique_ptr<Request> request);

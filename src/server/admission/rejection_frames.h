@@ -13,6 +13,8 @@ class RejectionFrames {
     using enum protocol::OperationKind;
     protocol::append_error_frame(overloaded_frame_, 0,
                                  {ErrorCode::overloaded, "the core is overloaded"}, {});
+    protocol::append_error_frame(congestion_frame_, 0,
+                                 {ErrorCode::overloaded, "the network is congested"}, {});
     const Error error{ErrorCode::rate_limited, "the partition overloads its core"};
     for (const protocol::OperationKind operation : {read, write}) {
       for (const bool accepts_error : {false, true}) {
@@ -24,6 +26,7 @@ class RejectionFrames {
   }
 
   Bytes get_overloaded_frame() const { return overloaded_frame_; }
+  Bytes get_congestion_frame() const { return congestion_frame_; }
   Bytes get_rate_limit_frame(protocol::OperationKind operation,
                              bool accepts_rate_limit_error) const {
     return rate_limit_frames_[operation == protocol::OperationKind::write]
@@ -32,6 +35,7 @@ class RejectionFrames {
 
  private:
   ByteBuffer overloaded_frame_;
+  ByteBuffer congestion_frame_;
   std::array<std::array<ByteBuffer, 2>, 2> rate_limit_frames_;
 };
 

@@ -19,6 +19,8 @@ class SheddingRule {
 
   State get_state() const { return state_; }
   bool is_active() const { return state_ != State::queueing; }
+  // For a queue that cannot wait until it is long enough to be certain of an overload.
+  void start_verification() { enter_state(State::verifying); }
   void count_admission() { ++admission_count_; }
   // Call for each request that is rejected or deferred, and only once.
   void count_overdue_request() { ++overdue_count_; }

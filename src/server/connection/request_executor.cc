@@ -42,7 +42,8 @@ RequestExecutor::RequestExecutor(RequestServices& services, Socket& socket, Hand
       socket_(socket),
       handshake_(handshake),
       writer_(writer),
-      output_limiter_(socket, services.output_memory, services.admission, *this, pending_tasks_) {}
+      output_limiter_(socket, services.output_memory, services.admission, *this, pending_tasks_),
+      throttle_(socket, services.congestion_monitor, *this) {}
 
 bool RequestExecutor::can_accept_request() {
   if (!handshake_.is_complete()) [[unlikely]]
@@ -62,7 +63,33 @@ void RequestExecutor::submit_request(std::unique_ptr<QueuedRequest> request) {
   pending_tasks_.add_pending();
   if (request->header.opcode != Opcode::prepare)
     requests_without_timestamp_.push_back(request->frame_order_node);
+  enqueue_request(std::move(request));
+}
+
+void RequestExecutor::enqueue_request(std::unique_ptr<QueuedRequest> request) {
+  if (needs_throttling(*request)) [[unlikely]]
+    return throttle_.add_lookup(std::move(request));
   services_.admission.enqueue_request(*this, std::move(request));
+}
+
+// A large frame holds memory that other connections wait for.
+bool RequestExecutor::needs_throttling(const QueuedRequest& request) {
+  if (!services_.admission.is_shedding_enabled() || !throttle_.detect_congestion()) [[likely]]
+    return false;
+  return !request.window_slot && !request.frame_permit &&
+         (request.header.opcode == Opcode::query
+              ? request.statement_kind
+              : services_.classifier.find_statement_kind(request)) == StatementKind::lookup;
+}
+
+void RequestExecutor::release_lookup(std::unique_ptr<QueuedRequest> request) {
+  services_.admission.enqueue_request(*this, std::move(request));
+}
+
+void RequestExecutor::reject_lookup(const QueuedRequest& request) {
+  services_.metrics.shed_requests.increment();
+  writer_.add_rejection(request.header.stream, services_.rejection_frames.get_congestion_frame());
+  pending_tasks_.mark_done();
 }
 
 const HeavyKey* RequestExecutor::find_heavy_key(const QueuedRequest& queued) {
@@ -224,7 +251,7 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
       if (changes_class || queued.statement_kind != StatementKind::without_rows) {
         queued.timeout = processor.find_timeout(session, **statement, request.parameters);
       }
-      if (changes_class) {
+      if (changes_class || (needs_classification && needs_throttling(queued))) {
         requeue_request(std::move(state));
         co_return;
       }
@@ -312,6 +339,7 @@ void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const 
   }
   output_limiter_.account_unsent_output();
   if (is_read(response)) {
+    throttle_.record_response(request, response.body.size());
     writer_.expedite_read_response(state->start_time, unfinished_read_count_ != 0);
     read_credit_ = std::min(read_credit_ + kMaxWritesPerRead, kMaxReadCredit);
   } else if (read_credit_ != 0) {
@@ -328,7 +356,7 @@ void RequestExecutor::requeue_request(std::unique_ptr<RequestState> state) {
   std::unique_ptr<QueuedRequest> request = std::move(state->request);
   services_.release_request_state(std::move(state));
   services_.requests_in_flight.mark_done();
-  services_.admission.enqueue_request(*this, std::move(request));
+  enqueue_request(std::move(request));
 }
 
 void RequestExecutor::record_latency(const RequestState& state, const Result<>& result) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/connection/handshake.h"
+#include "server/connection/lookup_throttle.h"
 #include "server/connection/output_limiter.h"
 #include "server/connection/request_frame.h"
 #include "server/connection/request_services.h"
@@ -10,7 +11,7 @@ namespace widecore::server {
 
 // Takes the QUERY, PREPARE, EXECUTE and BATCH requests of one connection from their admission to
 // their responses.
-class RequestExecutor final : private AdmissionQueue::Client {
+class RequestExecutor final : private AdmissionQueue::Client, private LookupThrottle::Owner {
  public:
   RequestExecutor(RequestServices& services, Socket& socket, Handshake& handshake,
                   ResponseWriter& writer);
@@ -48,6 +49,14 @@ class RequestExecutor final : private AdmissionQueue::Client {
   Duration find_timeout(const QueuedRequest& request) override;
   void expire_request(const QueuedRequest& request) override;
 
+  void release_lookup(std::unique_ptr<QueuedRequest> request) override;
+  void reject_lookup(const QueuedRequest& request) override;
+  size_t count_unanswered_requests() const override { return pending_tasks_.get_pending_count(); }
+  // Passes `request` to the admission queue, through the throttle if needs_throttling().
+  void enqueue_request(std::unique_ptr<QueuedRequest> request);
+  // It is false for a QUERY that has not been compiled.
+  bool needs_throttling(const QueuedRequest& request);
+
   // `request` is otherwise of the ordinary class. This also tells the admission queue whether the
   // connection is a bulk load.
   bool is_bulk_request(const QueuedRequest& request);
@@ -76,6 +85,7 @@ class RequestExecutor final : private AdmissionQueue::Client {
   ResponseWriter& writer_;
   WaitGroup pending_tasks_;  // The queued and executing requests, and the tasks of the limiter.
   OutputLimiter output_limiter_;
+  LookupThrottle throttle_;
   // The requests that have neither started nor been assigned a timestamp.
   IntrusiveList<QueuedRequest::FrameOrderNode> requests_without_timestamp_;
   size_t unfinished_read_count_ = 0;  // Of prepared statements.

@@ -10,6 +10,7 @@
 #include "server/admission/admission_queue.h"
 #include "server/admission/frame_receiver.h"
 #include "server/admission/rejection_frames.h"
+#include "server/connection/congestion_monitor.h"
 #include "server/connection/cql_metrics.h"
 #include "server/connection/output_limiter.h"
 #include "server/connection/request_classifier.h"
@@ -96,6 +97,7 @@ class RequestServices {
   AdmissionQueue admission;
   FrameReceiver frame_receiver{options.max_frame_size};
   OutputMemory output_memory{options.request_memory_bytes, frame_receiver};
+  CongestionMonitor congestion_monitor{options.request_memory_bytes / 2};
   RequestClassifier classifier{processor, hot_keys};
   WaitGroup requests_in_flight;
   RefusalScope refusal_scope = RefusalScope::none;

@@ -251,6 +251,8 @@ void FaultInjector::inject_network_fault(FaultKind kind, size_t node) {
   if (kind == FaultKind::one_way_partition) links = {{&machine, &peer}};
   if (kind == FaultKind::partition) links = {{&machine, &peer}, {&peer, &machine}};
   if (kind == FaultKind::client_partition) links = {{&machine, &client}, {&client, &machine}};
+  // Requests that keep arriving meet a congested connection.
+  if (kind == FaultKind::client_partition && round_ % 3 == 0) links.pop_back();
   block_links(links);
 }
 

@@ -132,7 +132,7 @@ class NetworkShortageTest : public NetworkShortageFixture {
   NetworkShortageTest() : NetworkShortageFixture(/*node_count=*/3, /*keys_per_request=*/1) {}
 };
 
-TEST_F(NetworkShortageTest, KnownIssueThroughputCollapses) {
+TEST_F(NetworkShortageTest, OverloadCostsOnlyTheExcess) {
   limit_bandwidth(210e3);
   ASSERT_EQ(run_period(300, 2s).failure_count, 0);
 
@@ -140,8 +140,7 @@ TEST_F(NetworkShortageTest, KnownIssueThroughputCollapses) {
   const Counts overloaded = run_period(1000, 2s);
   ASSERT_GT(overloaded.failure_count, 0);
   // The target of the scenario `bandwidth-shortage`.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(overloaded.success_count, 0.8 * kFeasibleRate * 2),
-                          "success_count");
+  EXPECT_GE(overloaded.success_count, 0.8 * kFeasibleRate * 2);
 }
 
 // Only some reductions start a collapse, depending on the random sequence, so there are many.
@@ -165,7 +164,7 @@ class MultiReadShortageTest : public NetworkShortageFixture {
   MultiReadShortageTest() : NetworkShortageFixture(kNodeCount, /*keys_per_request=*/50) {}
 };
 
-TEST_F(MultiReadShortageTest, KnownIssueHedgesExceedTheirBudget) {
+TEST_F(MultiReadShortageTest, HedgesStayWithinTheirBudget) {
   limit_bandwidth(500e3);
   run_period(100, 3s);  // The queues fill.
   const Counts overloaded = run_period(100, 2s);
@@ -174,7 +173,7 @@ TEST_F(MultiReadShortageTest, KnownIssueHedgesExceedTheirBudget) {
   constexpr double kMaxBurstPerCore = 256;
   const double budget = replication::ReplicationOptions().max_hedge_ratio * overloaded.frame_count +
                         kNodeCount * kMaxBurstPerCore;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(overloaded.hedge_count, budget), "hedge_count");
+  EXPECT_LE(overloaded.hedge_count, budget);
 }
 
 }  // namespace

@@ -1,0 +1,37 @@
+# Throttling the lookups of a congested connection
+
+## Problem
+
+At twice a link's capacity, [15% of that capacity succeeded](../bugs/overload/saturated-network.md). The cores were idle and their queues empty: responses waited in the kernel and the network until their clients had
+given up. A stock driver has no limit of its own, so the server must see that delay, and must still tell an open loop from a closed one.
+
+## Design
+
+| Question | Decision | Rejected |
+|---|---|---|
+| What is measured? | The age of the oldest output that TCP has not had acknowledged, beyond two minimum round trips | Unsent bytes: the kernel accepts 4 MiB first. The smoothed round trip: it omits the socket's own queue |
+| Where does the excess wait? | In the core, behind a window for each connection | Rejecting on delay alone. That sheds every closed loop that saturates a link |
+| What does an open loop get before it is certain? | The newest lookup first. That restores throughput, and a mistake only reorders | Waiting for 2,048 requests, which takes 20 s at the simulated rates |
+| What is certain? | A backlog that grows in six consecutive checks and takes 1 s to deliver, or 2,048 waiting lookups | See below |
+| Which target? | 200 ms from the release of a lookup to the acknowledgement of its response | 50 ms, on paper. A window that follows delay loses against any other traffic in the same queue, so it must tolerate ordinary buffering |
+
+## The first version had a rule for each connection
+
+It shed when a connection's backlog had doubled and took 1 s to deliver. These are from the simulator: three cores with 210 KB/s each, random replicas, a timeout of 500 ms, and twice the rate of a closed loop, which was 527 in 2 s.
+
+| Lookups that succeeded in seconds 2-4, 4-6 and 6-8 | Rule for each connection | One rule for the core, newest first while the backlog grows |
+|---|---|---|
+| 1 connection per core | 308, 545, 518 | 541, 557, 532 |
+| 16 connections per core | 24, 144, 147 | 363, 476, 508 |
+| Rejections of a closed loop of 100 in 20 s | **253** | 0 |
+| The same of 200, from 3 to 13 s after a burst | **7,593** | 0 |
+
+- **Wrong guess: a closed loop has a level backlog.** Only its sum is level. Its requests drift to the slowest core, and that looks like an open loop for seconds. Hence the six checks, each of which must exceed an eighth of the responses.
+- A connection with five responses a second has too few samples for any trend. It also finds its window slowly: with 16 connections per core, 7 of 12 seeds served only 69% to 78% in seconds 2-4.
+
+## Limits
+
+- A closed loop can still be shed if it moves to one congested core for 1.5 s, and its requests there then take over 1 s. No rule can tell that from an open loop.
+- A window is at least one lookup. With 1,000 connections that share 500 responses a second, the delay is 2 s.
+- Writes are not throttled, and only the connections to clients are measured. The delay between nodes counts once a window exists.
+- Below 2,048 waiting lookups, about half of the excess times out at its client instead of being rejected, because the core keeps verifying the overload.
