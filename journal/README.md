@@ -103,6 +103,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Claims of restored tables](design/restore-claims.md)
 - [Unconfirmed copies](design/unconfirmed-copies.md)
 - [Whole logged batches in backups and snapshots](design/whole-batches-in-backups.md)
+- [Saving the partitions of logged batches, not their mutations](design/batch-partitions-in-backups.md)
 
 ## Measurements and test campaigns
 

@@ -30,7 +30,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An intact backup from around the first purge round is incomplete](backup/backup-around-the-first-purge-round.md)
 - [A backup lacked the writes of another datacenter](backup/backup-omits-datacenter.md)
 - [A restore wrote a saved batch apart from its partition](backup/batch-restored-apart-from-partition.md)
-- [A backup has a batch without the writes that preceded it](backup/batch-without-earlier-writes.md)
+- [A backup had a batch without the writes that preceded it](backup/batch-without-earlier-writes.md)
 - [check-restore reported partial tables as complete](backup/check-restore-completeness.md)
 - [A column that was added during a backup was lost](backup/column-added-during-backup.md)
 - [Concurrent commands ruined a complete backup](backup/concurrent-creates.md)
@@ -40,7 +40,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [The default restore took the backup of one table](backup/default-restore-takes-partial-backup.md)
 - [A deleted backup resumed under its remaining hold](backup/deleted-backup-resumes-under-its-hold.md)
 - [An erasure left deleted clustering keys in an automatic snapshot](backup/deleted-keys-in-automatic-snapshot.md)
-- [A snapshot has a value that was deleted before its start](backup/deleted-value-in-batch-file.md)
+- [A snapshot had a value that was deleted before its start](backup/deleted-value-in-batch-file.md)
 - [A snapshot with a dot in its name is no base and no dependent](backup/dot-in-snapshot-name.md)
 - [A backup had the values of a dropped column](backup/dropped-column-in-backup.md)
 - [A failing backup did not end](backup/failing-backup-never-ends.md)

@@ -4,7 +4,7 @@
 to 58% of the concurrent logged batches in part.
 
 **Decision.** A hold in the metadata log makes nodes retain the record of each completed batch. A backup saves the
-mutations of those records after its last scan. The [internals](../../docs/internals/cluster-backup.md#logged-batches) list the steps.
+mutations of those records after its last scan, which was [later replaced](batch-partitions-in-backups.md) by their partitions. The [internals](../../docs/internals/cluster-backup.md#logged-batches) list the steps.
 
 **Why each batch is whole.** Suppose that a scan saw a part of a batch, so that a quorum had its record.
 
@@ -44,7 +44,7 @@ the storing of a record and its deletion, while the hold passes its barrier.
 - In a cluster with a batch log, a hold delays purging and erasure. A failed backup's lasts for up to two hours.
 - The batch logs need a quorum in each datacenter, so both replicas of a datacenter that has two.
 - Each node's snapshot reads all retained records of its keyspaces.
-- A saved mutation is restored apart from its partition, which is a [partly open bug](../bugs/backup/batch-restored-apart-from-partition.md).
+- A saved mutation was restored apart from its partition, which was a [bug](../bugs/backup/batch-restored-apart-from-partition.md).
 
 ## Measurements
 

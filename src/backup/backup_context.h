@@ -18,6 +18,9 @@ namespace widecore::cluster {
 class ClockService;
 class ClusterService;
 }  // namespace widecore::cluster
+namespace widecore::cql {
+class BatchGate;
+}
 namespace widecore::replication {
 class Coordinator;
 }
@@ -40,7 +43,8 @@ struct BackupServices {
   convergence::RepairService& repair;
 };
 
-// All that snapshots and restores use of a node. Other cores may only call get_services().
+// All that snapshots and restores use of a node. Other cores may only use their own
+// services and batch gate.
 // Ownership: core 0, until the process ends.
 struct BackupContext {
   const std::string data_directory;
@@ -55,6 +59,7 @@ struct BackupContext {
   Semaphore cluster_backup_mutex{1};  // See begin_backup_command().
   // The number of this process's snapshots under each hold, by BackupHold::change_count.
   std::map<uint64_t, uint32_t> snapshot_counts{};
+  std::vector<cql::BatchGate*> batch_gates{};  // By core. See connect_batch_gates().
 
   // The services of the calling core.
   const BackupServices& get_services() const { return services_by_core[get_core_id()]; }

@@ -1,13 +1,11 @@
 #include "backup/backup_hold.h"
 
 #include "backup/keep_alive.h"
-#include "backup/replica_retries.h"
 #include "backup/table_selection.h"
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
 #include "cql/execution/batch_log_rows.h"
-#include "cql/execution/retained_batches.h"
 
 namespace widecore::backup {
 namespace {
@@ -15,7 +13,6 @@ namespace {
 constexpr Duration kExpiryPollInterval = 10s;
 // No hold has such a lifetime, so the clocks have stepped back.
 constexpr Duration kMaxRemainingTime = 3h;
-constexpr Duration kPageTimeout = 10s;
 constexpr int kRenewalChecksPerLifetime = 8;
 
 Task<> run_hold_expiry(cluster::ClusterService& cluster) {
@@ -126,54 +123,6 @@ std::set<std::string> list_keyspaces_with_tables(const Schema& schema) {
   std::set<std::string> keyspaces;
   for (const auto& table : list_tables(schema)) keyspaces.insert(table->keyspace);
   return keyspaces;
-}
-
-std::vector<std::string> list_log_keyspaces(const Schema& schema,
-                                            const std::set<std::string>& keyspaces) {
-  std::vector<std::string> names;
-  for (const auto& log : list_batch_logs_of_keyspaces(schema, keyspaces)) {
-    names.push_back(log->keyspace);
-  }
-  return names;
-}
-
-Task<Result<>> scan_held_batches(const BackupServices& services, HeldBatchScan scan,
-                                 HeldBatchHandler handle_batch) {
-  cql::RetainedBatches retained_batches(services.cluster, services.coordinator, kPageTimeout);
-  Result<> handler_status;
-  const auto handle_stored_batch = [&](const cql::StoredBatch& batch) -> Task<Result<>> {
-    HeldBatch held_batch{batch.creation_time};
-    for (const cql::StoredMutation& stored : batch.mutations) {
-      auto table =
-          services.cluster.get_metadata()->get_schema().find_table(stored.keyspace, stored.table);
-      if (table == nullptr || table->table_id != stored.table_id) continue;
-      held_batch.mutations.push_back({std::move(table), stored.key, stored.partition});
-      co_await yield_if_needed();
-    }
-    handler_status = co_await handle_batch(held_batch);
-    co_return handler_status;
-  };
-  for (const std::string& keyspace : scan.log_keyspaces) {
-    for (uint32_t bucket = scan.part_index; bucket < cql::kBucketCount; bucket += scan.part_count) {
-      for (const MonotonicTime start_time = get_monotonic_time();;) {
-        const auto log =
-            services.cluster.get_metadata()->get_schema().find_table(keyspace, kBatchLogTableName);
-        if (log == nullptr) break;
-        const Result<> status = co_await retained_batches.scan_bucket(
-            *log, static_cast<int>(bucket), scan.hold_change_count, handle_stored_batch);
-        if (status) break;
-        CO_RETURN_IF_ERROR(Result<>(handler_status));
-        if (!should_retry_request(status.error(), start_time)) {
-          co_return make_error(status.error().code,
-                               "the logged batches of keyspace {} need a quorum in each "
-                               "datacenter: {}",
-                               keyspace, status.error().message);
-        }
-        co_await sleep_for(kReplicaRetryDelay);
-      }
-    }
-  }
-  co_return Result<>();
 }
 
 }  // namespace widecore::backup

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <set>
 
 #include "backup/backup_context.h"
@@ -57,33 +56,5 @@ std::vector<std::string> describe_backup_holds(const Schema& schema, WallSeconds
 
 // Returns the keyspaces that have a table.
 std::set<std::string> list_keyspaces_with_tables(const Schema& schema);
-// Returns the keyspaces of list_batch_logs_of_keyspaces().
-std::vector<std::string> list_log_keyspaces(const Schema& schema,
-                                            const std::set<std::string>& keyspaces);
-
-struct HeldBatchScan {
-  std::vector<std::string> log_keyspaces;
-  uint64_t hold_change_count = 0;
-  // The batches are divided into `part_count` parts.
-  uint32_t part_index = 0;
-  uint32_t part_count = 1;
-};
-
-struct BatchMutation {
-  std::shared_ptr<const TableSchema> table;
-  Bytes key;
-  Bytes partition;
-};
-struct HeldBatch {
-  WallSeconds creation_time = 0;
-  std::vector<BatchMutation> mutations{};
-};
-using HeldBatchHandler = std::function<Task<Result<>>(const HeldBatch&)>;
-
-// Calls `handle_batch` with every batch of which a read between the acquisition of the hold and
-// this call may have seen only a part, possibly more than once. It omits dropped tables. It runs on
-// any core. Errors: those of the Coordinator, after retries, and of `handle_batch`.
-Task<Result<>> scan_held_batches(const BackupServices& services, HeldBatchScan scan,
-                                 HeldBatchHandler handle_batch);
 
 }  // namespace widecore::backup

@@ -47,7 +47,7 @@ Task<Result<std::vector<CounterRestoreLocks::Key>>> CounterRestoreLocks::collect
   const BackupServices& services = context_.get_services();
   const auto metadata = services.cluster.get_metadata();
   std::vector<Task<Result<std::vector<Key>>>> queries;
-  for (const cluster::NodeInfo& peer : list_restoring_peers(*metadata)) {
+  for (const cluster::NodeInfo& peer : list_serving_peers(*metadata)) {
     if (!services.cluster.is_node_up(peer.id)) continue;
     queries.push_back(services.rpc.call(peer.get_endpoint(), CounterLockQuery(),
                                         get_monotonic_time() + kQueryTimeout));

@@ -20,9 +20,9 @@ namespace {
 
 constexpr size_t kProgressStepBytes = 128_KiB;
 
-// All cores end one phase before any begins the next, so that no read sees a mutation of a batch
-// without the snapshot's partition that it has changed.
-enum class RestorePhase : uint8_t { partitions, batches };
+// All cores end one phase before any begins the next, because the batch files have later states of
+// some partitions of the data files.
+enum class RestorePhase : uint8_t { batches, partitions };
 
 // What one core has omitted.
 struct RestoreOmissions {
@@ -153,22 +153,24 @@ class FileRestorer {
     }
   }
 
-  // These mutations were read from a quorum, so they are valid for any token.
+  // These partitions were read from a quorum, so they are valid for any token.
   Task<Result<>> restore_batches(const Snapshot& snapshot, size_t file_index) {
     CO_ASSIGN_OR_RETURN(auto file,
                         co_await SnapshotFile<SnapshotBatchRecord>::open(snapshot, file_index));
     while (!file.is_at_end()) {
       const uint64_t previous_offset = file.get_offset();
       CO_ASSIGN_OR_RETURN(SnapshotBatchRecord record, co_await file.read_next_record());
-      for (auto& [table_id, key, partition] : record.mutations) {
+      for (auto& [table_id, key, partition, is_first, is_last] : record.parts) {
         co_await yield_if_needed();
         const auto entry = targets_.find(table_id);
         if (entry == targets_.end() || is_ignored_key(*entry->second.source, key)) continue;
         CO_RETURN_IF_ERROR(validate_partition(partition));
-        partition_restorer_.begin_partition(*entry->second.table, entry->second.converter,
-                                            std::move(key));
+        if (is_first) {
+          partition_restorer_.begin_partition(*entry->second.table, entry->second.converter,
+                                              std::move(key));
+        }
         CO_RETURN_IF_ERROR(co_await partition_restorer_.add_part(std::move(partition)));
-        CO_RETURN_IF_ERROR(co_await partition_restorer_.finish_partition());
+        if (is_last) CO_RETURN_IF_ERROR(co_await partition_restorer_.finish_partition());
       }
       co_await progress_.add_bytes(file.get_offset() - previous_offset);
     }
@@ -299,7 +301,7 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
   ProgressCounter progress(request.report_progress);
   RestoreReceipt receipt = make_receipt(manifest, targets, counter_evidence, true);
   co_await ledger.add_earlier_losses(receipt);
-  RestorePhase phase = RestorePhase::partitions;
+  RestorePhase phase = RestorePhase::batches;
   const auto restore_core_files = [&]() -> Task<Result<RestoreOmissions>> {
     const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
     FileRestorer restorer(context, targets, min_expiry, progress);
@@ -307,9 +309,8 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
     co_return restorer.get_omissions();
   };
   auto outcomes = co_await run_on_all_cores(restore_core_files);
-  if (!manifest.batch_file_sizes.empty() &&
-      std::ranges::all_of(outcomes, &Result<RestoreOmissions>::has_value)) {
-    phase = RestorePhase::batches;
+  if (std::ranges::all_of(outcomes, &Result<RestoreOmissions>::has_value)) {
+    phase = RestorePhase::partitions;
     for (auto& outcome : co_await run_on_all_cores(restore_core_files)) {
       outcomes.push_back(std::move(outcome));
     }

@@ -224,7 +224,7 @@ Task<> invalidate_lost_restores(Receipts& receipts, const PermanentLosses& losse
 }  // namespace
 
 // A joining node has restored nothing, and does not answer yet.
-std::vector<cluster::NodeInfo> list_restoring_peers(const cluster::ClusterMetadata& metadata) {
+std::vector<cluster::NodeInfo> list_serving_peers(const cluster::ClusterMetadata& metadata) {
   std::vector<cluster::NodeInfo> peers;
   for (const cluster::NodeInfo& peer : metadata.get_nodes()) {
     if (peer.id != metadata.get_local_node_id() && peer.is_participant() &&
@@ -243,7 +243,7 @@ Task<LossIds> collect_loss_ids(BackupContext& context) {
                      list_pending_losses(context, /*includes_shared_spans=*/true));
   PermanentLosses losses = services.purge_gate.get_state().get_permanent_losses();
   std::vector<Task<Result<>>> queries;
-  for (const cluster::NodeInfo& peer : list_restoring_peers(*metadata)) {
+  for (const cluster::NodeInfo& peer : list_serving_peers(*metadata)) {
     if (!services.cluster.is_node_up(peer.id)) continue;
     queries.push_back(fetch_all_losses(services, peer, pending_losses, losses));
   }
@@ -314,7 +314,7 @@ Task<> RestoreLedger::add_earlier_losses(RestoreReceipt& receipt) {
   const BackupServices& services = context_.get_services();
   PermanentLosses losses = services.purge_gate.get_state().get_permanent_losses();
   std::vector<Task<Result<>>> queries;
-  for (const cluster::NodeInfo& peer : list_restoring_peers(*services.cluster.get_metadata())) {
+  for (const cluster::NodeInfo& peer : list_serving_peers(*services.cluster.get_metadata())) {
     if (!services.cluster.is_node_up(peer.id)) continue;
     queries.push_back(fetch_losses(services, peer.get_endpoint(), losses));
   }
@@ -337,7 +337,7 @@ Task<Result<ClusterReceipts>> RestoreLedger::collect_receipts() {
                      list_pending_losses(context_, /*includes_shared_spans=*/true));
   std::vector<IpAddress> addresses;
   std::vector<Task<Result<Receipts>>> queries;
-  for (const cluster::NodeInfo& peer : list_restoring_peers(*metadata)) {
+  for (const cluster::NodeInfo& peer : list_serving_peers(*metadata)) {
     addresses.push_back(peer.address.ip);
     queries.push_back(fetch_receipts_and_losses(services, peer, pending_losses, losses));
   }

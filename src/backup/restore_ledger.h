@@ -66,8 +66,8 @@ struct ClusterReceipts {
   std::vector<std::string> unanswered_nodes;  // Their restores are unknown.
 };
 
-// Returns the other nodes that can run a restore.
-std::vector<cluster::NodeInfo> list_restoring_peers(const cluster::ClusterMetadata& metadata);
+// Returns the other nodes that can serve clients and commands.
+std::vector<cluster::NodeInfo> list_serving_peers(const cluster::ClusterMetadata& metadata);
 
 using LossIds = std::map<TableId, std::set<uint64_t>>;
 

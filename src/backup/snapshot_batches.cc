@@ -1,10 +1,11 @@
 #include "backup/snapshot_batches.h"
 
+#include "backup/batch_partitions.h"
+#include "backup/snapshot_horizons.h"
 #include "backup/table_selection.h"
 #include "base/checksum.h"
 #include "cluster/cluster_service.h"
 #include "model/features.h"
-#include "runtime/scheduling/backlog.h"
 
 namespace widecore::backup {
 namespace {
@@ -106,7 +107,7 @@ Task<Result<>> SnapshotBatches::write_files(Task<Result<>> write_data_files,
 Task<Result<>> SnapshotBatches::write_held_files(Task<Result<>> write_data_files,
                                                  ProgressCounter& progress) {
   CO_RETURN_IF_ERROR(co_await std::move(write_data_files));
-  CO_RETURN_IF_ERROR(record_status(co_await write_batch_files(progress)));
+  CO_RETURN_IF_ERROR(record_status(co_await write_batch_file(progress)));
   for (const BackupHoldKeeper& hold : holds_) ++context_.snapshot_counts[hold.get_change_count()];
   co_return Result<>();
 }
@@ -126,40 +127,12 @@ Result<> SnapshotBatches::record_status(const Result<>& status) {
                     status.error().message);
 }
 
-Task<Result<>> SnapshotBatches::write_batch_files(ProgressCounter& progress) {
+Task<Result<>> SnapshotBatches::write_batch_file(ProgressCounter& progress) {
   CO_RETURN_IF_ERROR(co_await confirm_holds());
-  const HeldBatchScan scan{.log_keyspaces = list_log_keyspaces(get_schema(context_), keyspaces_),
-                           .hold_change_count = origin_.hold_change_count,
-                           .part_count = get_core_count()};
-  if (scan.log_keyspaces.empty()) co_return Result<>();
-  std::vector<uint64_t> sizes;
-  WallSeconds min_creation_time = UINT32_MAX;
-  for (const Result<BatchFile>& file :
-       co_await run_on_all_cores([&] { return write_core_file(scan, progress); })) {
-    CO_RETURN_IF_ERROR(file);
-    sizes.push_back(file->size);
-    min_creation_time = std::min(min_creation_time, file->min_creation_time);
-  }
-  CO_RETURN_IF_ERROR(co_await confirm_holds());
-  snapshot_.manifest.batch_file_sizes = std::move(sizes);
-  // The snapshot may have a batch without a later deletion of its rows in another node's ranges.
-  const auto batch_time = static_cast<WallSeconds>(
-      std::max<int64_t>(0, int64_t{min_creation_time} - context_.purge_margin.count()));
-  for (auto& [keyspace, placement] : origin_.placements) {
-    for (ReplicatedRange& range : placement.ranges) {
-      range.delivered_time = std::min(range.delivered_time, std::optional(batch_time));
-    }
-  }
-  co_return Result<>();
-}
-
-Task<Result<SnapshotBatches::BatchFile>> SnapshotBatches::write_core_file(
-    HeldBatchScan scan, ProgressCounter& progress) const {
-  const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
-  scan.part_index = get_core_id();
-  CO_ASSIGN_OR_RETURN(auto file,
-                      co_await SnapshotFile<SnapshotBatchRecord>::create(snapshot_, get_core_id()));
-  BatchFile result;
+  if (list_batch_logs_of_keyspaces(get_schema(context_), keyspaces_).empty()) co_return Result<>();
+  // The replicas that are read may lack a deletion that has not reached a quorum.
+  const WallSeconds delivered_time = find_min_horizon(context_);
+  CO_ASSIGN_OR_RETURN(auto file, co_await SnapshotFile<SnapshotBatchRecord>::create(snapshot_, 0));
   SnapshotBatchRecord record;
   size_t record_bytes = 0;
   const auto append_record = [&]() -> Task<Result<>> {
@@ -169,32 +142,26 @@ Task<Result<SnapshotBatches::BatchFile>> SnapshotBatches::write_core_file(
     co_await progress.add_bytes(file.get_offset() - previous_offset);
     co_return Result<>();
   };
-  const auto is_selected = [&](const BatchMutation& mutation) {
-    const auto table =
-        snapshot_.manifest.schema.find_table(mutation.table->keyspace, mutation.table->name);
-    return table != nullptr && table->table_id == mutation.table->table_id;
+  const auto append_part = [&](const TableSchema& table, PartitionPart part) -> Task<Result<>> {
+    record.parts.push_back({table.table_id, std::string(part.key), ByteBuffer(part.data),
+                            part.is_first, part.is_last});
+    record_bytes += sizeof(TableId) + part.key.size() + part.data.size();
+    if (record_bytes < kRecordBytes) co_return Result<>();
+    co_return co_await append_record();
   };
-  const auto is_local = [&](const BatchMutation& mutation) {
-    return is_selected(mutation) &&
-           !origin_.is_foreign_token(mutation.table->keyspace, compute_token(mutation.key));
-  };
-  const auto save_batch = [&](const HeldBatch& batch) -> Task<Result<>> {
-    if (std::ranges::none_of(batch.mutations, is_local)) co_return Result<>();
-    result.min_creation_time = std::min(result.min_creation_time, batch.creation_time);
-    for (const BatchMutation& mutation : batch.mutations) {
-      if (!is_selected(mutation)) continue;
-      record.mutations.push_back(
-          {mutation.table->table_id, std::string(mutation.key), ByteBuffer(mutation.partition)});
-      record_bytes += sizeof(TableId) + mutation.key.size() + mutation.partition.size();
-      if (record_bytes >= kRecordBytes) CO_RETURN_IF_ERROR(co_await append_record());
-    }
-    co_return Result<>();
-  };
-  CO_RETURN_IF_ERROR(co_await scan_held_batches(context_.get_services(), scan, save_batch));
+  CO_RETURN_IF_ERROR(co_await save_batch_partitions(context_, snapshot_.manifest.schema,
+                                                    origin_.hold_change_count, append_part));
   if (record_bytes != 0) CO_RETURN_IF_ERROR(co_await append_record());
   CO_RETURN_IF_ERROR(co_await file.sync_data());
-  result.size = file.get_offset();
-  co_return result;
+  CO_RETURN_IF_ERROR(co_await confirm_holds());
+  snapshot_.manifest.batch_file_sizes = {file.get_offset()};
+  if (file.get_offset() == 0) co_return Result<>();
+  for (auto& [keyspace, placement] : origin_.placements) {
+    for (ReplicatedRange& range : placement.ranges) {
+      range.delivered_time = std::min(range.delivered_time, std::optional(delivered_time));
+    }
+  }
+  co_return Result<>();
 }
 
 }  // namespace widecore::backup

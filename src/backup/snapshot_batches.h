@@ -9,7 +9,7 @@
 namespace widecore::backup {
 
 // Makes the snapshots of one backup hold each logged batch whole or not at all. They share a
-// BackupHold, and each ends with all mutations of the held batches that write its node's ranges.
+// BackupHold, and each ends with the partitions that the held batches have written.
 // Ownership: core 0, under the snapshot mutex.
 class SnapshotBatches {
  public:
@@ -18,22 +18,16 @@ class SnapshotBatches {
   SnapshotBatches(BackupContext& context, Snapshot& snapshot, std::string_view name,
                   bool is_optional);
 
-  // Acquires the holds, awaits `write_data_files`, and then writes the batch files.
-  // Errors: those of `write_data_files`, of BackupHoldKeeper and of scan_held_batches().
+  // Acquires the holds, awaits `write_data_files`, and then writes the batch file.
+  // Errors: those of `write_data_files`, of BackupHoldKeeper and of save_batch_partitions().
   Task<Result<>> write_files(Task<Result<>> write_data_files, ProgressCounter& progress);
 
  private:
-  struct BatchFile {
-    uint64_t size = 0;
-    WallSeconds min_creation_time = UINT32_MAX;  // Of its batches.
-  };
-
   // Adds the holds of the snapshots of `name` to `holds_`.
   Task<Result<>> acquire_holds(std::string name);
   Task<Result<>> confirm_holds();
   Task<Result<>> write_held_files(Task<Result<>> write_data_files, ProgressCounter& progress);
-  Task<Result<>> write_batch_files(ProgressCounter& progress);
-  Task<Result<BatchFile>> write_core_file(HeldBatchScan scan, ProgressCounter& progress) const;
+  Task<Result<>> write_batch_file(ProgressCounter& progress);
   // Updates SnapshotOrigin::batch_keyspaces. `status` is an error if the batches cannot be saved.
   Result<> record_status(const Result<>& status);
 

@@ -26,7 +26,7 @@ struct SnapshotManifest {
   std::string base_name;
   // From version 3 on, by core. A snapshot that has them has no data files and no index files.
   std::vector<storage::ManifestTable> archives;
-  // From version 7 on, by core. It is empty if the keyspaces have had no logged batch.
+  // From version 7 on. It is empty if the keyspaces have had no logged batch.
   std::vector<uint64_t> batch_file_sizes;
   WIDECORE_FIELDS(schema, data_file_sizes, origin, index_file_sizes, base_id, base_name, archives,
                   batch_file_sizes)
@@ -64,21 +64,25 @@ struct SnapshotIndexRecord {
   WIDECORE_FIELDS(table_id, partition_hashes, file_id)
 };
 
-// Mutations of logged batches, in no order, also for the ranges of other nodes.
+// The partitions that logged batches have written, in no order, also for the ranges of other nodes.
+// Format version 1 has only the mutations of those batches.
 struct SnapshotBatchRecord {
-  static constexpr RecordFormat kFormat{"WCSNAPBT", 1};
+  static constexpr RecordFormat kFormat{"WCSNAPBT", 2};
   static constexpr std::string_view kFileExtension = "batches";
   static constexpr auto kFileSizes = &SnapshotManifest::batch_file_sizes;
 
-  struct Mutation {
+  struct Part {
     TableId table_id;
     std::string key;
     ByteBuffer partition;
-    WIDECORE_FIELDS(table_id, key, partition)
+    // From format version 2 on. See PartitionPart.
+    bool is_first = true;
+    bool is_last = true;
+    WIDECORE_FIELDS(table_id, key, partition, is_first, is_last)
   };
-  std::vector<Mutation> mutations;
+  std::vector<Part> parts;
   uint64_t file_id = 0;
-  WIDECORE_FIELDS(mutations, file_id)
+  WIDECORE_FIELDS(parts, file_id)
 };
 
 std::string get_snapshots_directory(const std::string& data_directory);

@@ -47,6 +47,10 @@ WallSeconds subtract_margins(BackupContext& context, const SnapshotOrigin& origi
 
 }  // namespace
 
+WallSeconds find_min_horizon(BackupContext& context) {
+  return find_horizon_bounds(context, storage::TokenSpan{}).first;
+}
+
 Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin,
                               bool is_start_verified) {
   // A verified clock may be fast by the margin, and the coordinator of a later write may have one

@@ -37,4 +37,7 @@ bool may_have_purged_deletions(BackupContext& context, const convergence::PurgeS
                                const SnapshotOrigin& origin, const TableSchema& source,
                                const TableSchema& target);
 
+// Returns a time before which all replicas of all ranges have every deletion.
+WallSeconds find_min_horizon(BackupContext& context);
+
 }  // namespace widecore::backup

@@ -6,6 +6,7 @@
 
 #include "backup/backup_context.h"
 #include "backup/backup_hold.h"
+#include "backup/batch_pause.h"
 #include "backup/cluster/segment_job.h"
 #include "backup/dropped_tables.h"
 #include "backup/erasure_notice.h"
@@ -522,6 +523,11 @@ Task<Result<>> Node::start_serving_clients() {
     get_services().query_processor->connect_cores(collect_services(&CoreServices::query_processor));
     get_services().query_processor->get_batch_log().start_replay(*services_by_core_[0].purge);
   });
+  std::vector<cql::BatchGate*> batch_gates;
+  for (cql::QueryProcessor* processor : collect_services(&CoreServices::query_processor)) {
+    batch_gates.push_back(&processor->get_batch_log().get_gate());
+  }
+  backup::connect_batch_gates(*backup_context_, std::move(batch_gates));
   cql_acceptor_ = std::make_unique<CqlAcceptor>(collect_services(&CoreServices::cql_server),
                                                 configuration_.max_connections);
   if (configuration_.shard_aware_port != 0) {

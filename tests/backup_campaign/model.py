@@ -111,6 +111,7 @@ class Model:
                 yield f"refused or later write: {request}"
             elif deletion is not None and deletion.must_be_visible_to(backup):
                 yield f"deleted row: {deletion}"
+        yield from self._list_omitted_predecessors(content)
         for row, value in content.values.items():
             if row in unexplained_rows or value != get_expected_value(row):
                 yield f"wrong value: {value} in {row}"
@@ -118,3 +119,22 @@ class Model:
         for key in row_counts.keys() | content.totals.keys():
             if 2 * (total := content.totals.get(key, 0)) != row_counts[key]:
                 yield f"partial batch: total={total} beside {row_counts[key]} rows of key {key}"
+
+    def _list_omitted_predecessors(self, content: Content) -> Iterator[str]:
+        """A partition with a logged batch has all that was acknowledged before that batch began."""
+        writes = list(self.writes)
+        latest_batches: dict[tuple[str, int], Request] = {}
+        for write in sorted(writes, key=lambda write: write.request.start):
+            for row in write.rows if len(write.rows) > 1 else []:
+                if row in content.values and row.table != COUNTER_TABLE:
+                    latest_batches[row.table, row.key] = write.request
+        for write in writes:
+            for row in write.rows:
+                if (batch := latest_batches.get((row.table, row.key))) is None:
+                    continue
+                is_missing = row not in content.values and write.deletion is None
+                omitted = write.request if is_missing else None
+                if row in content.values:
+                    omitted = write.deletion
+                if omitted is not None and omitted.must_be_visible_to(batch):
+                    yield f"state that never existed: {batch} without {omitted}"

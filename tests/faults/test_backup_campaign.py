@@ -43,6 +43,22 @@ def test_model(
     assert [violation.split(":")[0] for violation in violations] == expected_kinds
 
 
+@pytest.mark.parametrize("is_deletion", [False, True])
+def test_model_needs_the_writes_that_preceded_a_batch(is_deletion: bool) -> None:
+    row = Row("first", 1, 4)
+    earlier = Request(start=3.1, end=3.2, outcome=Outcome.OK)
+    model = Model()
+    model.writes = [
+        Write(ACKNOWLEDGED, [row], earlier) if is_deletion else Write(earlier, [row]),
+        Write(CONCURRENT, ROWS),
+    ]
+    for has_row in (False, True):
+        rows = [*ROWS, row] if has_row else ROWS
+        content = Content({each: get_expected_value(each) for each in rows}, {})
+        kinds = [text.split(":")[0] for text in model.list_violations(content, BACKUP)]
+        assert kinds == (["state that never existed"] if has_row == is_deletion else [])
+
+
 @pytest.mark.parametrize(
     ("uses_s3", "datacenter_count"), [(False, 2), (True, 1)], ids=["directory", "s3"]
 )

@@ -134,9 +134,8 @@ SegmentJob make_segment_job(SegmentJob::Kind kind, const std::string& location,
                             const BackupDescription& backup,
                             std::shared_ptr<const TableSchema> table) {
   const BackupPlan& plan = backup.manifest.plan;
-  SegmentId segment;
-  if (table)
-    segment = {.table_id = table->table_id, .count = plan.segment_counts.at(table->table_id)};
+  const SegmentId segment{.table_id = table->table_id,
+                          .count = plan.segment_counts.at(table->table_id)};
   return {.kind = kind,
           .location = location,
           .directory = backup.directory,

@@ -36,7 +36,7 @@ Task<Result<BackupDescription>> verify_backup(BackupContext& context, std::strin
                                               std::optional<std::string> name,
                                               BackupProgressListener report_progress);
 
-// Returns a job of `kind` for the segments of `table`, which `backup` has, or null.
+// Returns a job of `kind` for the segments of `table`, which `backup` has.
 SegmentJob make_segment_job(SegmentJob::Kind kind, const std::string& location,
                             const BackupDescription& backup,
                             std::shared_ptr<const TableSchema> table);

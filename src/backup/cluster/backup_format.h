@@ -78,8 +78,8 @@ struct BackupManifest {
 struct SegmentId {
   TableId table_id;
   uint32_t index = 0;
-  // Of the segments that divide the ring. Those from this index on have mutations of logged
-  // batches.
+  // Of the segments that divide the ring. Those from this index on have the partitions of
+  // logged batches, in no order.
   uint32_t count = 1;
   WIDECORE_FIELDS(table_id, index, count)
 

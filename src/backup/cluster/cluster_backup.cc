@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "backup/backup_hold.h"
+#include "backup/cluster/batch_segments.h"
 #include "base/assert.h"
 #include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
@@ -21,7 +22,6 @@ constexpr uint64_t kMinParallelSegmentBytes = 1_MiB;
 constexpr uint64_t kSegmentsPerCore = 4;
 // Unflushed data has no size, but may fill the memtables.
 constexpr uint64_t kMinSegmentCountWithData = 8;
-constexpr uint32_t kBatchJobCount = 32;
 // A failed backup can be resumed for at least half of it.
 constexpr Duration kHoldLifetime = 2h;
 constexpr Duration kDeliveryTimeout = 1min;
@@ -117,7 +117,7 @@ Result<> check_resumption(const BackupPlan& plan, const cluster::ClusterMetadata
 //      and look again. So concurrent commands work on one backup.
 //   2. Wait until the reads of the backup find every write from before the hold.
 //   3. Save the segments of all tables.
-//   4. Save the batches that were stored or retained meanwhile.
+//   4. Save the partitions of the batches that were stored or retained meanwhile.
 //   5. Confirm the hold, write the manifest, and release the hold.
 class BackupCreation {
  public:
@@ -255,24 +255,6 @@ class BackupCreation {
       const uint32_t count = job.segment.count;
       co_await scheduler_.add_segments(std::move(job), list_latest_attempts(count));
     }
-    co_return co_await run_jobs();
-  }
-
-  // Step 4.
-  Task<Result<>> save_batches() {
-    CO_RETURN_IF_ERROR(co_await hold_->confirm_hold());
-    SegmentJob job =
-        make_segment_job(SegmentJob::Kind::save_batches, location_.get_url(), backup_, nullptr);
-    job.log_keyspaces = list_log_keyspaces(cluster_.get_metadata()->get_schema(), keyspaces_);
-    if (job.log_keyspaces.empty()) co_return Result<>();
-    job.segment.count = kBatchJobCount;
-    job.hold_change_count = hold_->get_change_count();
-    job.segment_counts = get_plan().segment_counts;
-    co_await scheduler_.add_segments(std::move(job), list_latest_attempts(kBatchJobCount));
-    co_return co_await run_jobs();
-  }
-
-  Task<Result<>> run_jobs() {
     BackupManifest& manifest = backup_.manifest;
     const auto record_result = [&](const SegmentId&,
                                    const Result<SegmentResult>& result) -> Task<Result<>> {
@@ -284,6 +266,14 @@ class BackupCreation {
     };
     CO_ASSIGN_OR_RETURN(manifest.totals, co_await scheduler_.run_jobs(record_result));
     co_return Result<>();
+  }
+
+  // Step 4.
+  Task<Result<>> save_batches() {
+    CO_RETURN_IF_ERROR(co_await hold_->confirm_hold());
+    co_return co_await run_in_class(
+        SchedulingClass::scan,
+        save_batch_segments(context_, location_, backup_, hold_->get_change_count()));
   }
 
   // Step 5.

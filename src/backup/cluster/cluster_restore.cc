@@ -274,7 +274,7 @@ class ClusterRestore {
     }
     CO_ASSIGN_OR_RETURN(LossIds earlier_loss_ids, co_await fetch_earlier_loss_ids());
     SegmentScheduler scheduler(context_, request_.report_progress);
-    std::vector<std::pair<SegmentJob, std::vector<SegmentAttempt>>> batch_jobs;
+    std::vector<std::pair<SegmentJob, std::vector<SegmentAttempt>>> ring_jobs;
     for (const auto& [source_id, target] : targets_) {
       const uint64_t hash = compute_target_hash(cluster_id_, manifest_id_, target,
                                                 earlier_loss_ids[target.table->table_id]);
@@ -292,14 +292,14 @@ class ClusterRestore {
       for (const SegmentAttempt& attempt : summary_.backup.manifest.list_segments(source_id)) {
         (attempt.index < job.segment.count ? ring_segments : batch_segments).push_back(attempt);
       }
-      if (!batch_segments.empty()) batch_jobs.emplace_back(job, std::move(batch_segments));
-      co_await scheduler.add_segments(std::move(job), std::move(ring_segments), finished_indexes);
+      co_await scheduler.add_segments(job, std::move(batch_segments), finished_indexes);
+      ring_jobs.emplace_back(std::move(job), std::move(ring_segments));
     }
     const auto handle_result = std::bind_front(&ClusterRestore::record_segment, this);
     Result<BackupTotals> totals = co_await scheduler.run_jobs(handle_result);
-    // A read must not see a mutation of a batch without the partition that it has changed.
-    if (totals && !batch_jobs.empty()) {
-      for (auto& [job, segments] : batch_jobs) {
+    // The segments of batches have later states of some of these partitions.
+    if (totals) {
+      for (auto& [job, segments] : ring_jobs) {
         const auto& finished_indexes =
             checkpoint_.finished_segments[target_hashes_.at(job.segment.table_id)];
         co_await scheduler.add_segments(std::move(job), std::move(segments), finished_indexes);

@@ -2,14 +2,12 @@
 
 #include <fmt/ranges.h>
 
-#include "backup/backup_hold.h"
 #include "backup/cluster/segment_scanner.h"
 #include "backup/counter_restore_check.h"
 #include "backup/keep_alive.h"
 #include "backup/partition_restorer.h"
 #include "backup/table_selection.h"
 #include "cluster/cluster_service.h"
-#include "model/legacy_keys.h"
 #include "model/omitted_cells.h"
 #include "model/table_definition.h"
 #include "runtime/scheduling/backlog.h"
@@ -23,9 +21,6 @@ constexpr Duration kJobTimeout = 12h;
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kUploadKeepAlivePeriod = 5s;
 constexpr size_t kMaxObjectBytes = 64_MiB;
-
-// A job that saves batches has one object of each table in memory.
-constexpr size_t kMinBatchObjectBytes = 64_KiB;
 
 bool is_index_of_job(const SegmentIndex& index, const SegmentJob& job) {
   return index.backup_id == job.backup_id && index.segment == job.segment &&
@@ -93,40 +88,6 @@ Task<Result<SegmentResult>> save_segment(BackupContext& context, BackupLocation&
   CO_RETURN_IF_ERROR(co_await location.put_record(
       get_index_name(job.directory, job.segment, /*attempt_id=*/0), index));
   co_return describe_saved_segment(index);
-}
-
-// It never reuses an earlier attempt, which may precede the scan of some segment.
-Task<Result<SegmentResult>> save_batches(BackupContext& context, BackupLocation& location,
-                                         const SegmentJob& job) {
-  const size_t object_bytes =
-      std::clamp<uint64_t>(job.object_bytes / std::max<size_t>(job.segment_counts.size(), 1),
-                           kMinBatchObjectBytes, kMaxObjectBytes);
-  std::map<TableId, SegmentWriter> writers;
-  const auto save_batch = [&](const HeldBatch& batch) -> Task<Result<>> {
-    for (const auto& [table, key, partition] : batch.mutations) {
-      const auto count = job.segment_counts.find(table->table_id);
-      if (count == job.segment_counts.end() || normalize_legacy_key(*table, key)) continue;
-      const SegmentId segment{table->table_id, count->second + job.segment.index, count->second};
-      SegmentWriter& writer = writers
-                                  .try_emplace(table->table_id, location, job.directory,
-                                               job.backup_id, segment, object_bytes)
-                                  .first->second;
-      CO_RETURN_IF_ERROR(co_await writer.append_part({key, partition}));
-      // No transfer may outlast an error.
-      co_await writer.wait_for_transfer();
-    }
-    co_return Result<>();
-  };
-  const HeldBatchScan scan{job.log_keyspaces, job.hold_change_count, job.segment.index,
-                           job.segment.count};
-  CO_RETURN_IF_ERROR(co_await scan_held_batches(context.get_services(), scan, save_batch));
-  SegmentResult result;
-  for (auto& [table_id, writer] : writers) {
-    CO_ASSIGN_OR_RETURN(const SegmentIndex index, co_await writer.finish_segment());
-    result.byte_count += index.get_totals().byte_count;
-    result.saved_segments[table_id] = {index.segment.index, index.attempt_id};
-  }
-  co_return result;
 }
 
 Task<Result<>> restore_parts(SegmentReader& reader, const TableSchema& table,
@@ -222,8 +183,6 @@ Task<Result<SegmentResult>> run_job_on_core(BackupContext& context, const Segmen
                       co_await BackupLocation::open(job.location, context.s3_config_file));
   CO_RETURN_IF_ERROR(co_await check_location_is_shared(location, job));
   if (job.kind == SegmentJob::Kind::save) co_return co_await save_segment(context, location, job);
-  if (job.kind == SegmentJob::Kind::save_batches)
-    co_return co_await save_batches(context, location, job);
   co_return co_await read_segment(context, location, job);
 }
 
@@ -236,8 +195,6 @@ bool is_well_formed(const SegmentJob& job) {
       return job.source != nullptr;
     case SegmentJob::Kind::restore:
       return job.source != nullptr && job.target != nullptr;
-    case SegmentJob::Kind::save_batches:
-      return job.segment.index < job.segment.count;
   }
   return false;
 }

@@ -21,9 +21,7 @@ struct SegmentResult {
 };
 
 struct SegmentJob {
-  // `save_batches` saves one of `segment.count` parts of the held batches, as a further segment of
-  // each table that they write.
-  enum class Kind : uint8_t { save, verify, restore, save_batches };
+  enum class Kind : uint8_t { save, verify, restore };
 
   static constexpr rpc::Verb kVerb{236, rpc::Lane::bulk, SchedulingClass::scan};
   using Response = SegmentResult;
@@ -35,8 +33,8 @@ struct SegmentJob {
   std::string directory;  // See get_backup_directory().
   uint64_t backup_id = 0;
   SegmentId segment;
-  std::shared_ptr<const TableSchema> source;  // As the backup has it. Null for `save_batches`.
-  // For both kinds of saving.
+  std::shared_ptr<const TableSchema> source;  // As the backup has it.
+  // For `save`.
   ConsistencyLevel consistency = ConsistencyLevel::quorum;
   uint64_t object_bytes = 0;
   // For `restore`. See PartitionConverter.
@@ -44,13 +42,8 @@ struct SegmentJob {
   bool is_same_table = false;
   WallSeconds min_expiry = 0;
   uint64_t attempt_id = 0;  // For `verify` and `restore`. See SegmentAttempt.
-  // For `save_batches`. See HeldBatchScan.
-  std::vector<std::string> log_keyspaces;
-  uint64_t hold_change_count = 0;
-  std::map<TableId, uint32_t> segment_counts;
   WIDECORE_FIELDS(kind, core, min_epoch, location, directory, backup_id, segment, source,
-                  consistency, object_bytes, target, is_same_table, min_expiry, attempt_id,
-                  log_keyspaces, hold_change_count, segment_counts)
+                  consistency, object_bytes, target, is_same_table, min_expiry, attempt_id)
 };
 
 // Returns the size of each table in this node's SSTables, or 1 if it has only unflushed data.

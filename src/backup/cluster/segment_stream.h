@@ -30,8 +30,6 @@ class SegmentWriter {
   Task<Result<>> append_part(PartitionPart part);
   // Stores the last object, and then the index.
   Task<Result<SegmentIndex>> finish_segment();
-  // Whether an upload has failed, which no later call repeats.
-  bool has_failed() const { return !transfer_status_; }
   Task<> wait_for_transfer();
 
  private:

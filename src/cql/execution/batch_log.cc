@@ -135,6 +135,17 @@ Task<Result<>> BatchLog::confirm_schema(const TableSchema& table,
 
 Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutation> mutations,
                                                      replication::RequestOptions options) {
+  MonotonicTime pause_end_time = MonotonicTime::min();
+  for (const TableMutation& item : mutations) {
+    pause_end_time = std::max(pause_end_time, gate_.get_pause_end_time(item.table->keyspace));
+  }
+  if (pause_end_time > get_monotonic_time()) {
+    co_await gate_.wait_for_resumption(std::min(pause_end_time, options.deadline));
+    if (get_monotonic_time() >= options.deadline) {
+      co_return make_error(ErrorCode::timeout, "the batch timed out while a backup delayed it");
+    }
+  }
+  const BatchGate::Admission admission(gate_);
   // The time of a fast clock would let a replay pass the cutoff of a deletion that followed it.
   // The replicas must still refuse one that is beyond the margin.
   if (const cluster::ClockEstimate& clock = cluster_.get_clock_gate().get_estimate();

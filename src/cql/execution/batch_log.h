@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cql/execution/batch_gate.h"
 #include "cql/execution/retained_batches.h"
 #include "cql/execution/stored_batch.h"
 #include "cql/query_options.h"
@@ -84,6 +85,8 @@ class BatchLog {
   // quorum in each datacenter.
   Task<Result<>> complete_alias_batches(const TableSchema& alias);
 
+  BatchGate& get_gate() { return gate_; }
+
  private:
   // The replicas that have acknowledged a replayed mutation.
   enum class ReplayProgress : uint8_t { none, local_quorum, quorum };
@@ -143,6 +146,7 @@ class BatchLog {
   const Duration write_timeout_;
   const Duration purge_margin_;
   RetainedBatches retained_batches_{cluster_, coordinator_, write_timeout_};
+  BatchGate gate_;
   convergence::PurgeService* purge_ = nullptr;  // It is used on core 0.
   // By batch log table: the last result of settle_batches().
   std::map<TableId, WallSeconds> settled_times_;

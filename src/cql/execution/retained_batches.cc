@@ -13,6 +13,9 @@
 namespace widecore::cql {
 namespace {
 
+// A backup scans all buckets concurrently.
+constexpr uint32_t kScanPageBytes = 16_KiB;
+
 constexpr int64_t get_retention_time(uint64_t change_count) {
   return std::numeric_limits<int64_t>::min() + static_cast<int64_t>(change_count);
 }
@@ -28,6 +31,7 @@ int64_t get_first_needed_time(const Schema& schema) {
 Task<Result<>> RetainedBatches::read_records(BucketRead read, CellHandler handle_cell) {
   ReadCommand command{.key = read.bucket,
                       .slice = {.ranges = read.ranges, .row_limit = read.row_limit},
+                      .byte_limit = read.byte_limit,
                       .now = get_wall_seconds(),
                       .bypass_cache = true};
   ByteBuffer unread_ranges;
@@ -105,23 +109,31 @@ Task<Result<>> RetainedBatches::retain_record(std::string keyspace, PartitionKey
 
 // A record is retained before it is deleted, so the stored records must be read first.
 Task<Result<>> RetainedBatches::scan_bucket(const TableSchema& log, int bucket,
-                                            uint64_t hold_change_count, BatchHandler handle_batch) {
+                                            HeldBatchRange range, BatchHandler handle_batch) {
   const std::string key = make_bucket_key(bucket);
   ByteBuffer stored_ranges;
-  append_time_range(stored_ranges, 0);
+  append_time_range(stored_ranges, to_microseconds(range.min_stored_time * 1s));
   ByteBuffer retained_ranges;
-  append_time_range(retained_ranges, get_retention_time(hold_change_count), 0);
-  const auto handle_cell = [&](Cell cell) -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(const StoredBatch batch, co_await decode_batch(cell.value));
-    co_return co_await handle_batch(batch);
-  };
-  for (const Bytes ranges : {stored_ranges.view(), retained_ranges.view()}) {
-    CO_RETURN_IF_ERROR(co_await read_records(
-        {log.keyspace,
-         {log.table_id, compute_token(key), key},
-         ranges,
-         {.consistency = ConsistencyLevel::each_quorum, .has_blocking_read_repair = false}},
-        handle_cell));
+  append_time_range(retained_ranges, get_retention_time(range.min_change_count), 0);
+  for (const bool is_finished : {false, true}) {
+    bool continues = true;
+    const auto handle_cell = [&](Cell cell) -> Task<Result<>> {
+      CO_ASSIGN_OR_RETURN(const StoredBatch batch, co_await decode_batch(cell.value));
+      CO_ASSIGN_OR_RETURN(continues, co_await handle_batch({batch, compute_hash(cell.value),
+                                                            cell.value.size(), is_finished}));
+      if (continues) co_return Result<>();
+      co_return make_error(ErrorCode::conflict, "the handler has ended the scan");
+    };
+    Result<> status =
+        co_await read_records({.keyspace = log.keyspace,
+                               .bucket = {log.table_id, compute_token(key), key},
+                               .ranges = is_finished ? retained_ranges : stored_ranges,
+                               .options = {.consistency = ConsistencyLevel::each_quorum,
+                                           .has_blocking_read_repair = false},
+                               .byte_limit = kScanPageBytes},
+                              handle_cell);
+    if (!continues) break;
+    CO_RETURN_IF_ERROR(std::move(status));
   }
   co_return Result<>();
 }

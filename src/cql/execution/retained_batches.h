@@ -19,13 +19,26 @@ class Coordinator;
 
 namespace widecore::cql {
 
+struct HeldBatch {
+  const StoredBatch& batch;
+  uint64_t id = 0;  // A hash of the record, which its retained copy has too.
+  size_t record_size = 0;
+  bool is_finished = false;  // A quorum has each of its mutations.
+};
+
+struct HeldBatchRange {
+  uint64_t min_change_count = 0;    // Of the retained records.
+  WallSeconds min_stored_time = 0;  // Of the positions of the others.
+};
+
 // Keeps the records of the logged batches that end under a BackupHold. A retained record is a row
 // of its original bucket with a negative time, which no replay reads. That time grows with
 // Schema::change_count, so the records that a hold needs are one range.
 // journal/design/whole-batches-in-backups.md has the argument. Ownership: one core.
 class RetainedBatches {
  public:
-  using BatchHandler = std::function<Task<Result<>>(const StoredBatch&)>;
+  // Returns false to end the scan.
+  using BatchHandler = std::function<Task<Result<bool>>(const HeldBatch&)>;
 
   // `timeout` is that of each request.
   RetainedBatches(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
@@ -37,10 +50,10 @@ class RetainedBatches {
   Task<Result<>> retain_record(std::string keyspace, PartitionKey bucket, Bytes position,
                                ConsistencyLevel consistency);
 
-  // Calls `handle_batch` with each batch of `bucket` that was stored before the call, and did not
-  // end before the hold with `hold_change_count`. That hold must outlast the call. It needs a
-  // quorum in each datacenter. Errors: those of Coordinator::read() and of `handle_batch`.
-  Task<Result<>> scan_bucket(const TableSchema& log, int bucket, uint64_t hold_change_count,
+  // Calls `handle_batch` with each batch of `bucket` in `range` that was stored before the call. A
+  // hold from no later than that range must outlast the call. It needs a quorum in each datacenter.
+  // Errors: those of Coordinator::read() and of `handle_batch`.
+  Task<Result<>> scan_bucket(const TableSchema& log, int bucket, HeldBatchRange range,
                              BatchHandler handle_batch);
 
   // Deletes the records that no hold needs from the buckets that this core replicates, if a hold
@@ -62,6 +75,7 @@ class RetainedBatches {
     Bytes ranges;
     replication::RequestOptions options;
     uint32_t row_limit = kNoRowLimit;
+    uint32_t byte_limit = kDefaultByteLimit;
   };
   using CellHandler = std::function<Task<Result<>>(Cell)>;
 

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/backup/cluster_backup_fixture.h"
 
@@ -10,7 +9,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 // Each partition of ks.p has row 0 from a plain write, and row 1 from a logged batch that backups
-// and snapshots also save as a separate mutation.
+// and snapshots save apart from their other data.
 class RestoredBatchTest : public ClusterBackupTest {
  protected:
   static constexpr int kPartitionCount = 40;
@@ -98,26 +97,23 @@ TEST_F(RestoredBatchTest, FailedSnapshotRestoreWritesNoBatchWithoutItsPartition)
   EXPECT_THAT(list_keys_with_only_row(1), IsEmpty());
 }
 
-// The tests below fail once their bugs are fixed. See docs/known-issues.md.
-TEST_F(RestoredBatchTest, KnownIssueSnapshotWritesABatchBeforeThePartitionOfAnotherNode) {
+TEST_F(RestoredBatchTest, SnapshotWritesNoBatchBeforeThePartitionOfAnotherNode) {
   take_snapshots();
   ASSERT_OK(run_command(0, "restore", {{"name", "monday"}}));
-  const std::vector<int> keys = list_keys_with_only_row(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(keys, IsEmpty()), "is empty");
+  EXPECT_THAT(list_keys_with_only_row(1), IsEmpty());
   run_on_all_nodes("restore", {{"name", "monday"}});
   EXPECT_EQ(select_rows("SELECT JSON c FROM ks.p").size(), 2 * kPartitionCount);
 }
 
-TEST_F(RestoredBatchTest, KnownIssuePartitionIsVisibleBeforeItsLaterBatches) {
+TEST_F(RestoredBatchTest, PartitionIsNotVisibleBeforeItsLaterBatches) {
   interrupt_backup();
   complete_backup_after_batches();
   delete_data_objects(/*is_ring_segment=*/false);
   EXPECT_THAT(get_backup_restore_error(), HasSubstr("is missing"));
-  const std::vector<int> keys = list_keys_with_only_row(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(keys, IsEmpty()), "is empty");
+  EXPECT_THAT(list_keys_with_only_row(0), IsEmpty());
 }
 
-TEST_F(RestoredBatchTest, KnownIssueBackupHasABatchWithoutTheDeletionThatPrecededIt) {
+TEST_F(RestoredBatchTest, BackupHasTheDeletionThatPrecededABatch) {
   interrupt_backup();
   for (int key = 0; key < kPartitionCount; ++key) {
     ASSERT_OK(send_query(fmt::format("DELETE FROM ks.p WHERE k = {}", key)));
@@ -125,8 +121,8 @@ TEST_F(RestoredBatchTest, KnownIssueBackupHasABatchWithoutTheDeletionThatPrecede
   complete_backup_after_batches();
   ASSERT_EQ(get_backup_restore_error(), "");
   // No partition has ever had both rows.
-  const size_t row_count = select_rows("SELECT JSON c FROM ks.p").size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(row_count, size_t{kPartitionCount}), "row_count");
+  EXPECT_EQ(select_rows("SELECT JSON c FROM ks.p").size(), kPartitionCount);
+  EXPECT_EQ(list_keys_with_only_row(1).size(), kPartitionCount);
 }
 
 }  // namespace

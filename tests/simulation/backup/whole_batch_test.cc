@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/cluster_service.h"
 #include "cql/execution/batch_log.h"
@@ -171,8 +170,8 @@ TEST_F(WholeBatchTest, StatusNamesAHoldUntilItsRelease) {
   EXPECT_THAT(get_status_text(), Not(HasSubstr("Backup holds")));
 }
 
-// The test performs the steps of the coordinator, and omits the mutations. So the restored tables
-// have them only if the backup has read the batch's record.
+// The test performs the steps of the coordinator, but applies the mutation only after the backup
+// has saved its table. So the restored table has it only if the backup has read the batch's record.
 TEST_F(WholeBatchTest, CoordinatorWhoseSchemaPredatesTheHoldRetainsItsBatch) {
   send_batches(1);
   size_t coordinator = 4;
@@ -210,9 +209,19 @@ TEST_F(WholeBatchTest, CoordinatorWhoseSchemaPredatesTheHoldRetainsItsBatch) {
     cluster_.end_isolations();
     co_return co_await batch_log.delete_record(*record);
   }));
+  // A table with unflushed data has 8 segments.
+  const std::string table_directory =
+      fmt::format("/table{}/", get_metadata().get_schema().find_table("ks", "debits")->table_id);
+  const auto is_in_table = [&](const auto& path) {
+    return path.native().contains(table_directory);
+  };
+  while (std::ranges::count_if(list_objects("/index"), is_in_table) < 8 && !result_) {
+    simulation_.run_for(1ms);
+  }
+  ASSERT_THAT(select_numbers("debits"), SizeIs(1)) << "a replay has applied the batch";
+  ASSERT_OK(send_query("DELETE FROM ks.debits WHERE k = 1"));
   ASSERT_FALSE(result_);
   ASSERT_OK(wait_for_result());
-  ASSERT_THAT(select_numbers("debits"), SizeIs(1)) << "a replay has applied the batch";
   restore_backup();
   EXPECT_THAT(select_numbers("debits"), IsEmpty());
 }
@@ -339,8 +348,7 @@ TEST_F(WholeBatchTest, BackupFailsIfAnAliasStopsWritingItsSavedTable) {
   EXPECT_OK(run_command(2, "backup-create", get_create_arguments()));
 }
 
-// It fails once the bug is fixed. See docs/known-issues.md.
-TEST_F(WholeBatchTest, KnownIssueSnapshotHasADeletedValueOfARetainedBatch) {
+TEST_F(WholeBatchTest, SnapshotHasNoDeletedValueOfARetainedBatch) {
   ASSERT_OK(run_command(0, "snapshot", {{"name", "monday"}}));
   std::string batch = "BEGIN BATCH ";
   for (int key = 0; key < 20; ++key) {
@@ -353,7 +361,7 @@ TEST_F(WholeBatchTest, KnownIssueSnapshotHasADeletedValueOfARetainedBatch) {
   ASSERT_OK(run_command(0, "snapshot", {{"name", "tuesday"}}));
   const std::string content =
       cluster_.get_machine(0).get_disk().read_file("/data/snapshots/tuesday/core0.batches").value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(content.contains("erased-value")), "erased-value");
+  EXPECT_FALSE(content.contains("erased-value"));
 }
 
 }  // namespace

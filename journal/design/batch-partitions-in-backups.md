@@ -1,0 +1,39 @@
+# Saving the partitions of logged batches, not their mutations
+
+**Problem.** [Whole batches](whole-batches-in-backups.md) added the mutations of concurrent batches to partitions that had been
+read earlier. That gave [states that never existed](../bugs/backup/batch-without-earlier-writes.md),
+[parts of partitions during a restore](../bugs/backup/batch-restored-apart-from-partition.md) and
+[erased values in snapshots](../bugs/backup/deleted-value-in-batch-file.md). Under load, all 96 rows of a test had the first defect.
+
+**Decision.** The backup reads those partitions again, in [rounds](../../docs/internals/cluster-backup.md#rounds), as a live migration
+copies dirty pages. The merge of two states of a partition is the later one, so the restore has only states that existed.
+
+**Why it is whole.** A batch is stored before any part is applied. So the scan after a round finds every batch that the round's reads
+can have seen. A batch that it finds for the first time was stored after the previous scan began, and no earlier round saw it. If no
+such batch writes a partition of this round, the backup has no part of them.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Retain every write under a hold | Each write would need a batch record, for hours. It fixes only the first bug. |
+| Save each batch's partitions before it is applied | The latency of a batch would grow with its partitions. |
+| Read again, and drop the items above a timestamp | A plain write before the cut is gone if a later one has overwritten it. |
+| Pin the state of all stores under a short pause | The pause would not depend on the load. But it needs table snapshots in the storage engine and in the read path. |
+| Rounds without a pause | A hot partition never lets them end. |
+| A pause in the metadata log, on which the proof rests | It needs a barrier, and an expiry that does not trust clocks. A dead command would block batches until then. |
+| Rounds, and an advisory pause | Chosen. A node that misses the pause only causes another round. |
+
+**A wrong guess.** A scan of the batch logs seemed to cost only as much as its new records. But each deleted record leaves a tombstone that
+the hold keeps, so a pause would have grown with the length of the backup. Rounds therefore read only recently dated records. That alone
+would rest on clocks, so one full scan follows the pause.
+
+## Costs and limits
+
+- A batch with a timeout below the pause fails. While a backlog is read, closed-loop clients get one batch for each window.
+- One node reads all those partitions. If the cluster's batches outpace it, they are throttled until it has caught up.
+- Each node's snapshot has all partitions that any batch has written since its oldest hold, and an incremental one does not compare them with its base.
+- A large partition that batches keep changing is saved about three times. A row above 127 MiB in it now fails a snapshot too.
+- A quorum may lack a deletion at `ONE`. So a snapshot with such partitions counts as having only the deletions before the purge horizon.
