@@ -21,6 +21,6 @@ The base latency then rose from 85 to 750 us, and the target from 1.1 to 3 ms. T
 **The test was also wrong.** It derived the device's rate from all disk requests of 500 ms. In some seeds, compaction and unbatched log writes added 10 to 25% to that sample, and yielded later.
 The overload was then so slight that the miss queues took over the allowed second to fill. The demand is now the lookups' disk reads and 500 log writes a second: 15,500 to 16,200, against 15,500 to 19,500 before. The limits are unchanged.
 
-**Still open.** With 1 of 20 seeds, 12 writes are late at the onset, against a limit of 10. In the traces the device's queue reached 6 to 8 ms for 40 ms, although the depth had fallen to 8. Background I/O is the presumed cause.
+**Replaced** by [the next fix](read-depth-stays-low.md), which also removed the following failure. With 1 of 20 seeds, 12 writes are late at the onset, against a limit of 10. In the traces the device's queue reached 6 to 8 ms for 40 ms, although the depth had fallen to 8. Background I/O is the presumed cause.
 
 **Test.** `ReadQueueTest.BurstOfSlowReadsDoesNotBecomeTheBaseLatency`.

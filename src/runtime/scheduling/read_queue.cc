@@ -11,6 +11,16 @@ namespace {
 constexpr int kLatencySpread = 4;
 // The base latency grows by this part in a period, until a faster read lowers it.
 constexpr int kBaseGrowthDivisor = 32;
+// Consecutive reads that exceed the target by this factor lower the depth within a period.
+constexpr int kSlowLatencyFactor = 2;
+// The target exceeds the unavoidable latency by this part. With more, the cores of a saturated
+// device would all raise their depths.
+constexpr int kUnavoidableMarginDivisor = 16;
+constexpr uint32_t kMinUnavoidableReadCount = 16;
+// It is forgotten once this many reads were in consecutive periods with at most this fraction of
+// it.
+constexpr uint32_t kMinRecoveredReadCount = 64;
+constexpr double kRecoveryFraction = 0.75;
 
 }  // namespace
 
@@ -23,41 +33,61 @@ Semaphore::Awaiter ReadQueue::acquire_slot() {
 
 void ReadQueue::record_latency(Duration latency) {
   base_latency_ = std::min(base_latency_, latency);
-  latency_sum_ += latency;
-  ++read_count_;
+  period_.latency += latency;
+  ++period_.read_count;
   // A queue can grow within a report period until it makes log syncs late. A pause of this core
-  // makes only the reads in flight slow, so it takes more of them than the depth.
+  // makes only the reads in flight slow, so it takes more than those.
   const Duration target_latency = get_target_latency();
-  consecutive_slow_read_count_ =
-      latency > 2 * target_latency ? consecutive_slow_read_count_ + 1 : 0;
-  if (consecutive_slow_read_count_ > depth_ && depth_ > 2 * kMinDepth) {
+  if (latency <= kSlowLatencyFactor * target_latency) {
     consecutive_slow_read_count_ = 0;
-    depth_ = std::max(depth_ * to_seconds(target_latency) / to_seconds(latency), 2 * kMinDepth);
+    return;
+  }
+  const double used_depth = depth_ * (kUnitCount - units_.get_available_units()) / kUnitCount;
+  if (consecutive_slow_read_count_++ == 0) initial_used_depth_ = used_depth;
+  if (consecutive_slow_read_count_ > std::max(initial_used_depth_ + 1, 2 * kMinDepth) &&
+      depth_ > 2 * kMinDepth) {
+    consecutive_slow_read_count_ = 0;
+    depth_ = std::max(used_depth * to_seconds(target_latency) / to_seconds(latency), 2 * kMinDepth);
   }
 }
 
 Duration ReadQueue::get_target_latency() const {
-  return std::max(base_latency_ + max_added_latency_, base_latency_ * kLatencySpread);
+  return std::max({base_latency_ + max_added_latency_, base_latency_ * kLatencySpread,
+                   unavoidable_latency_ + unavoidable_latency_ / kUnavoidableMarginDivisor});
 }
 
 void ReadQueue::adjust_depth() {
-  if (read_count_ == 0) return;
-  const Duration mean_latency = std::exchange(latency_sum_, {}) / std::exchange(read_count_, 0);
+  if (period_.read_count == 0) return;
+  const LatencySum period = std::exchange(period_, {});
   const Duration target_latency = get_target_latency();
   const bool had_min_depth = depth_ == kMinDepth;
-  // The additive term gives a stable depth to cores whose targets differ.
-  depth_ += 1;
-  if (mean_latency > target_latency) {
-    depth_ *= std::sqrt(to_seconds(target_latency) / to_seconds(mean_latency));
+  if (period.get_mean() > target_latency) {
+    // The additive term gives a stable depth to cores whose targets differ.
+    depth_ = (depth_ + 0.5) * std::sqrt(to_seconds(target_latency) / to_seconds(period.get_mean()));
+  } else {
+    depth_ += 1;
   }
   depth_ = std::clamp(depth_, kMinDepth, kMaxDepth);
-  // After a whole period at the least depth, this core's reads are not the cause of the latency.
-  // Other cores or background work may be, for a few periods, so the base rises in steps.
-  if (had_min_depth && depth_ == kMinDepth) {
-    base_latency_ = std::min(mean_latency, 2 * base_latency_ + 1us);
-  }
+  // A smaller excess can be the queue of a few other cores, which would then raise their targets
+  // too.
+  const bool is_far_above_base =
+      period.get_mean() > kSlowLatencyFactor * (base_latency_ + max_added_latency_);
+  update_unavoidable_latency(period, had_min_depth && depth_ == kMinDepth && is_far_above_base);
   // A standing queue is in every sample, and must not become the base.
   if (!std::exchange(was_full_, false)) base_latency_ += base_latency_ / kBaseGrowthDivisor + 1us;
+}
+
+void ReadQueue::update_unavoidable_latency(LatencySum period, bool is_at_min_depth) {
+  min_depth_reads_ = is_at_min_depth ? LatencySum{min_depth_reads_.latency + period.latency,
+                                                  min_depth_reads_.read_count + period.read_count}
+                                     : LatencySum();
+  if (min_depth_reads_.read_count >= kMinUnavoidableReadCount)
+    unavoidable_latency_ = std::exchange(min_depth_reads_, {}).get_mean();
+  // A lower mean may include this core's queue, so it is no new value.
+  recovered_read_count_ = period.get_mean() < kRecoveryFraction * unavoidable_latency_
+                              ? recovered_read_count_ + period.read_count
+                              : 0;
+  if (recovered_read_count_ >= kMinRecoveredReadCount) unavoidable_latency_ = {};
 }
 
 }  // namespace widecore

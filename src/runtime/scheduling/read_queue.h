@@ -27,18 +27,30 @@ class ReadQueue {
   // A read takes this many units divided by the depth.
   static constexpr size_t kUnitCount = 1024;
 
+  struct LatencySum {
+    Duration get_mean() const { return latency / read_count; }
+
+    Duration latency{};
+    uint32_t read_count = 0;
+  };
+
   Duration get_target_latency() const;
+  void update_unavoidable_latency(LatencySum period, bool is_at_min_depth);
 
   const Duration max_added_latency_;
   Semaphore units_{kUnitCount};
   double depth_ = kMaxDepth;
   // The latency of a read that finds no queue in the device.
   Duration base_latency_ = 1s;
+  // The mean of whole periods at the least depth, which this core's reads therefore do not cause.
+  Duration unavoidable_latency_{};
+  LatencySum min_depth_reads_;  // For its next value.
+  uint32_t recovered_read_count_ = 0;
   uint32_t consecutive_slow_read_count_ = 0;
+  double initial_used_depth_ = 0;  // When the first of those reads completed.
 
   // Since the last adjustment.
-  Duration latency_sum_{};
-  uint32_t read_count_ = 0;
+  LatencySum period_;
   bool was_full_ = false;
 };
 

@@ -192,6 +192,29 @@ TEST_F(DiskSchedulerTest, ExcessReadsWaitOutsideTheDevice) {
   });
 }
 
+// Each core that joins finds the queue of the others, and takes it for unavoidable.
+TEST_F(DiskSchedulerTest, CoresThatOverloadADeviceInTurnKeepItsQueueShort) {
+  constexpr int kCoreCount = 32;
+  throttle_device(0.25);
+  SimulatedMachine& machine = add_node(kCoreCount);
+  for (CoreId core = 0; core < kCoreCount; ++core) start_reads(machine, core, 100);
+  for (CoreId core = 0; core < kCoreCount; ++core) {
+    simulation.run_for(100ms);
+    start_reads(machine, core, 1000);
+  }
+  simulation.run_for(4s);
+  const double request_seconds =
+      1 / device->operations_per_second + 4_KiB / device->bytes_per_second;
+  simulation.run_task(add_node(1), [&]() -> Task<> {
+    const File file = (co_await open_file("/data", OpenMode::read_only)).value();
+    const MonotonicTime start_time = get_monotonic_time();
+    EXPECT_OK(co_await file.read_at(0, 4_KiB));
+    const double queue_length = to_seconds(get_monotonic_time() - start_time) / request_seconds;
+    fmt::print("requests in the device: {:.0f}\n", queue_length);
+    EXPECT_LT(queue_length, 256) << "the block layer has 256 tags";
+  });
+}
+
 TEST_F(DiskSchedulerTest, ReadDepthRecoversOnADeviceWhoseLatencyHasGrown) {
   SimulatedMachine& machine = add_node(1);
   start_reads(machine, 0, 4000);
@@ -216,6 +239,48 @@ TEST(ReadQueueTest, BurstOfSlowReadsDoesNotBecomeTheBaseLatency) {
   // The device is saturated, so each read in flight adds to the latency.
   for (int count = 0; count < 10; ++count) run_period(std::lround(queue.get_depth()) * 220us);
   EXPECT_LT(queue.get_depth(), 10);
+}
+
+// Runs the periods of a core whose queue is always full. `get_latency` takes the depth.
+double saturate_queue(ReadQueue& queue, int period_count,
+                      const std::function<Duration(double)>& get_latency) {
+  for (int period = 0; period < period_count; ++period) {
+    std::vector<Semaphore::Permit> permits;
+    while (permits.size() < static_cast<size_t>(queue.get_depth())) {
+      Semaphore::Awaiter slot = queue.acquire_slot();
+      if (!slot.await_ready()) break;
+      permits.push_back(slot.await_resume());
+    }
+    const Duration latency = get_latency(queue.get_depth());
+    const double read_count = queue.get_depth() * 20ms / latency;
+    for (int count = 0; count < read_count; ++count) queue.record_latency(latency);
+    queue.adjust_depth();
+  }
+  return queue.get_depth();
+}
+
+TEST(ReadQueueTest, FullQueueRegainsItsDepthOnASlowerDevice) {
+  for (Duration latency = 2500us; latency < 50ms; latency += latency / 8) {
+    ReadQueue queue(/*max_added_latency=*/1ms);
+    saturate_queue(queue, 5, [](double) { return 100us; });
+    EXPECT_EQ(saturate_queue(queue, 200, [&](double) { return latency; }), 32) << latency / 1us;
+  }
+}
+
+TEST(ReadQueueTest, ManyCoresKeepALowDepthOnASaturatedDevice) {
+  for (const int core_count : {24, 32, 48, 64}) {
+    ReadQueue queue(/*max_added_latency=*/1ms);
+    saturate_queue(queue, 5, [](double) { return 100us; });
+    const auto get_latency = [&](double depth) { return std::lround(core_count * depth) * 13us; };
+    EXPECT_LT(saturate_queue(queue, 500, get_latency), 6.5) << core_count;
+  }
+}
+
+TEST(ReadQueueTest, LongBurstOfSlowReadsDoesNotRaiseTheDepth) {
+  ReadQueue queue(/*max_added_latency=*/1ms);
+  saturate_queue(queue, 5, [](double) { return 100us; });
+  saturate_queue(queue, 8, [](double) { return 6ms; });
+  EXPECT_LT(saturate_queue(queue, 50, [](double depth) { return std::lround(depth) * 220us; }), 8);
 }
 
 TEST_F(DiskSchedulerTest, BacklogSettlesWhereTheWorkKeepsUp) {
