@@ -297,6 +297,10 @@ void Coordinator::set_miss_limit_function(std::function<size_t()> function) {
   components_->miss_queue.set_limit_function(std::move(function));
 }
 
+size_t Coordinator::get_waiting_miss_count() const {
+  return components_->miss_queue.get_local_miss_count();
+}
+
 void Coordinator::set_purge_hooks(const PurgeHooks& hooks) {
   components_->local_replica.set_purge_hooks(hooks);
 }

@@ -113,6 +113,8 @@ class Coordinator {
   Task<> hand_over_reads(Duration duration);
   // `function` returns how many cache misses may wait for the disk before the core sheds them.
   void set_miss_limit_function(std::function<size_t()> function);
+  // The cache misses of this node's requests that wait for room at this core's disk.
+  size_t get_waiting_miss_count() const;
 
   // Stores rows from repair or streaming in this core's replica, after the admission check. It
   // waits for room in the commit log's queue, and completes when they are synced. A replica that

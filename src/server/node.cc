@@ -257,6 +257,8 @@ void create_client_services(Node& node) {
       configuration.cql_datagram_port == 0 ? 0 : configuration.cql_datagram_port + get_core_id());
   services.coordinator->set_miss_limit_function(std::bind_front(
       &AdmissionQueue::compute_miss_limit, &services.cql_server->get_admission_queue()));
+  services.cql_server->get_admission_queue().set_waiting_miss_function(
+      [&coordinator = *services.coordinator] { return coordinator.get_waiting_miss_count(); });
   publish_cluster_events(cluster, *services.cql_server);
 }
 

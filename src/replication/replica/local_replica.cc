@@ -105,13 +105,14 @@ void LocalReplica::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& 
   write_responders_.pop_front();
 }
 
-Task<Result<ReadResult>> LocalReplica::read_partition(const ReadRequest& request) {
+Task<Result<ReadResult>> LocalReplica::read_partition(const ReadRequest& request,
+                                                      MissQueue::Origin origin) {
   score_.check_disk();
   Semaphore::Permit permit = uncached_request_slots_.try_acquire();
   if (!permit) return refuse_request<ReadResult>();
   ReadRequest copy = request;
   ByteBuffer bytes = move_to_buffer(copy.command.key.bytes, copy.command.slice.ranges);
-  return execute_read(copy, std::move(bytes), std::move(permit));
+  return execute_read(copy, origin, std::move(bytes), std::move(permit));
 }
 
 Task<Result<ScanResult>> LocalReplica::scan_partitions(const ScanRequest& request) {
@@ -122,7 +123,7 @@ Task<Result<ScanResult>> LocalReplica::scan_partitions(const ScanRequest& reques
   return execute_scan(copy, std::move(bytes), std::move(permit));
 }
 
-Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request,
+Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request, MissQueue::Origin origin,
                                                     ByteBuffer /*request_bytes*/,
                                                     Semaphore::Permit /*permit*/) {
   ReadResult result;
@@ -140,7 +141,7 @@ Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request,
       !is_background(get_scheduling_class())) [[likely]] {
     slot = miss_queue_.try_acquire_slot();
     if (!slot) [[unlikely]] {
-      slot = co_await miss_queue_.wait_for_slot();
+      slot = co_await miss_queue_.wait_for_slot(origin);
       if (!slot) co_return co_await refuse_request<ReadResult>();
     }
   }

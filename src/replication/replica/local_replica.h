@@ -58,7 +58,8 @@ class LocalReplica final : private storage::WriteListener {
                           const SenderVersions& versions) const;
   // These copy the bytes that `request` points to, so the task may outlive them.
   // Errors: those of check_readable() and of the store. overloaded: too many are in progress.
-  Task<Result<ReadResult>> read_partition(const ReadRequest& request);
+  Task<Result<ReadResult>> read_partition(const ReadRequest& request,
+                                          MissQueue::Origin origin = MissQueue::Origin::local);
   Task<Result<ScanResult>> scan_partitions(const ScanRequest& request);
   void close_snapshot(SnapshotId id) { snapshots_.close_snapshot(id); }
 
@@ -107,8 +108,8 @@ class LocalReplica final : private storage::WriteListener {
   void handle_write(const rpc::Responder& responder, Bytes payload);
   void on_write_durable(uint64_t tag, const storage::LogRecord& record) override;
   // `request` points into `request_bytes`.
-  Task<Result<ReadResult>> execute_read(ReadRequest request, ByteBuffer request_bytes,
-                                        Semaphore::Permit permit);
+  Task<Result<ReadResult>> execute_read(ReadRequest request, MissQueue::Origin origin,
+                                        ByteBuffer request_bytes, Semaphore::Permit permit);
   Task<Result<ScanResult>> execute_scan(ScanRequest request, ByteBuffer request_bytes,
                                         Semaphore::Permit permit);
   Task<Result<ScanResult>> scan_store(ScanRequest request);

@@ -73,7 +73,8 @@ void ReadHandler::handle_read(const rpc::Responder& responder, Bytes payload) {
     }
   }
   spawn(kReadVerb.scheduling_class,
-        respond_to_read(responder, request, local_replica_.read_partition(request)));
+        respond_to_read(responder, request,
+                        local_replica_.read_partition(request, MissQueue::Origin::remote)));
 }
 
 Task<> ReadHandler::respond_to_read(rpc::Responder responder, ReadRequest request,

@@ -10,13 +10,15 @@
 
 namespace widecore::replication {
 
-// Holds one core's cache misses while its disk has no room for another read. The queue is bounded,
-// so that they leave request memory for cache hits and writes. Once it has overflowed, it *sheds*:
-// the newest miss starts first and old ones are refused, so only the excess is late. Until then
-// every miss is served, which is the back-pressure for clients with bounded concurrency.
+// Holds one core's cache misses while its disk has no room for another read. Once the oldest miss
+// is late, the newest starts first, so a shortage delays only its excess. That backlog is served
+// when the disk has room again. It is refused only if it overflows or persists.
 // See journal/design/disk-overload.md.
 class MissQueue {
  public:
+  // The node that coordinates a read, and whose request memory it holds.
+  enum class Origin : uint8_t { local, remote };
+
   // Counts a miss as executing. It converts to false if it is empty.
   class [[nodiscard]] Slot {
    public:
@@ -38,9 +40,12 @@ class MissQueue {
     MissQueue* queue_ = nullptr;
   };
 
-  // `function` returns the length beyond which the queue overflows. By default it has no limit.
+  // `function` returns how many reads may keep their request memory while they wait. A queue up to
+  // that length refuses none. By default it has no limit.
   void set_limit_function(std::function<size_t()> function) { get_limit_ = std::move(function); }
   size_t get_limit() const { return get_limit_(); }
+  // These have no result yet, so admission lends their request memory to other requests.
+  size_t get_local_miss_count() const { return local_miss_count_; }
 
   // Returns an empty slot if the miss must wait.
   Slot try_acquire_slot() {
@@ -50,7 +55,7 @@ class MissQueue {
     return Slot(*this);
   }
   // Returns an empty slot if the miss is refused.
-  Task<Slot> wait_for_slot();
+  Task<Slot> wait_for_slot(Origin origin);
 
   // Zero if the queue is empty.
   Duration get_longest_wait(MonotonicTime now) const {
@@ -60,6 +65,7 @@ class MissQueue {
  private:
   struct Miss {
     MonotonicTime arrival_time;
+    Origin origin = Origin::local;
     bool is_refused = false;
     Event is_decided;
   };
@@ -75,15 +81,18 @@ class MissQueue {
       dispatch_misses();
   }
   void dispatch_misses();
-  void refuse_oldest_miss(MonotonicTime now);
+  bool is_overload_persistent(MonotonicTime now) const;
+  void refuse_oldest_miss();
+  void resume_miss(Miss& miss);
 
   const DiskLatency& disk_ = get_disk_latency();
   std::function<size_t()> get_limit_ = [] { return SIZE_MAX; };
   size_t executing_count_ = 0;
   size_t starting_count_ = 0;  // Those of them whose task has not resumed yet.
   std::deque<Miss*> misses_;   // In the order of arrival.
+  size_t local_miss_count_ = 0;
   OverflowDetector overflow_;
-  MonotonicTime shedding_end_;
+  MonotonicTime shedding_end_ = MonotonicTime::min();
   Counter& wait_count_ = register_counter("widecore_replica_queued_misses_total",
                                           "Cache misses that waited for room at the disk.");
   Counter& refusal_count_ =

@@ -31,10 +31,11 @@ constexpr size_t kReserveFlowDivisor = 128;
 constexpr size_t kMaxReserveRequestBytes = 5_MiB;
 // How often the timeouts of queued requests are checked while a pool lacks memory.
 constexpr Duration kExpiryInterval = 20ms;
-// The bounds of compute_miss_limit(). Clients with less concurrency get back-pressure. All misses
-// are late while an overload fills their queue, so that must not take long.
+// The bounds of compute_miss_limit(). Clients with less concurrency get back-pressure.
 constexpr size_t kMinMissLimit = 64;
 constexpr size_t kMaxMissLimit = 1024;
+// Waiting misses lend at most this multiple of the ordinary pool. Each still uses a few kilobytes.
+constexpr size_t kMaxLentPoolFactor = 3;
 
 size_t get_queued_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + (request.frame_permit ? 0 : request.body.capacity());
@@ -175,6 +176,12 @@ size_t AdmissionQueue::compute_miss_limit() const {
   return std::clamp(capacity / 2, kMinMissLimit, kMaxMissLimit);
 }
 
+size_t AdmissionQueue::compute_lent_bytes(const Pool& pool) const {
+  if (&pool != &get_pool(RequestClass::ordinary) || pool.executing_count == 0) return 0;
+  return std::min(get_waiting_miss_count_() * pool.executing_bytes / pool.executing_count,
+                  kMaxLentPoolFactor * pool.max_executing_bytes);
+}
+
 void AdmissionQueue::release_permit(Permit permit) {
   Pool& pool = *permit.flow->pool;
   (permit.is_from_reserve ? pool.used_reserve_bytes : pool.executing_bytes) -= permit.bytes;
@@ -278,7 +285,9 @@ bool AdmissionQueue::serve_next_flow(Pool& pool) {
     return true;
   // One request never takes all of the memory, so that it cannot wait for an idle core.
   const size_t bytes = std::min(*needed_bytes, pool.max_executing_bytes / 2);
-  if (pool.executing_bytes + bytes > pool.max_executing_bytes) [[unlikely]] {
+  if (pool.executing_bytes + bytes > pool.max_executing_bytes &&
+      pool.executing_bytes + bytes > pool.max_executing_bytes + compute_lent_bytes(pool))
+      [[unlikely]] {
     admission_waits_.increment();
     if (!expiry_timer_.is_armed()) expiry_timer_.arm_after(kExpiryInterval);
     if (get_cached_time() < pool.next_reserve_time) return false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <list>
 #include <memory>
 #include <string>
@@ -116,6 +117,11 @@ class AdmissionQueue {
   // Returns how many cache misses may wait for the disk, so that they leave half of the ordinary
   // class's memory to other requests. It is SIZE_MAX if `max_queue_delay` forbids shedding.
   size_t compute_miss_limit() const;
+  // `function` returns how many admitted reads wait for room at the disk. They have no result yet,
+  // and the disk releases few at a time, so their memory is lent to other ordinary requests.
+  void set_waiting_miss_function(std::function<size_t()> function) {
+    get_waiting_miss_count_ = std::move(function);
+  }
 
   // It is true while the queue has little space, so that input should stay in the kernel.
   const bool& get_congestion_flag() const { return is_congested_; }
@@ -199,6 +205,7 @@ class AdmissionQueue {
   // or for its client.
   std::optional<size_t> prepare_first_request(Flow& flow);
   void admit_first_request(Permit permit);
+  size_t compute_lent_bytes(const Pool& pool) const;
   bool has_active_flows() const;
   bool can_execute_more(const Flow& flow) const;
   // Rejects or defers them. Returns false if it stopped before the last one, in order not to stall
@@ -217,6 +224,7 @@ class AdmissionQueue {
   void expire_requests(Flow& flow);
 
   Options options_;
+  std::function<size_t()> get_waiting_miss_count_ = [] { return size_t{0}; };
   std::array<Pool, kRequestClassCount> pools_;
   std::list<HeavyFlow> heavy_flows_;
   size_t queued_bytes_ = 0;
