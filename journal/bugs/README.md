@@ -310,6 +310,8 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 ## Overload
 
 - [A short burst left all cache misses late during a disk overload](overload/burst-inflates-read-depth.md)
+- [Shedding of cache misses never ended for bounded clients](overload/miss-shedding-never-ends.md)
+- [The read depth stayed low on a slower disk](overload/read-depth-stays-low.md)
 - [The peer of a closed connection could stay blocked in a write for 107 s](overload/close-with-full-window.md)
 - [Concurrent IN queries exhausted the memory](overload/concurrent-in-reads.md)
 - [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)

@@ -12,6 +12,8 @@ Experiments on real processes had found two causes, and `DiskOverloadTest` repro
 
 ## Decision
 
+[The first seconds after a failure](failover.md) has the later design of `MissQueue`.
+
 **`MissQueue`** holds a miss while the core's disk queue is full. It serves misses in arrival order until they have held half of the request memory for 50 ms.
 Then it serves the newest first, and refuses those that have waited for 10 ms. A coordinator passes that refusal on, and does not read the key elsewhere.
 The reads that wait for another core of the node have the same limit.

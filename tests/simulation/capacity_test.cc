@@ -65,7 +65,9 @@ TEST_F(DiskCapacityTest, ColdCacheMakesReadsLate) {
 TEST_F(CapacityTest, ReplayAfterAnOutageMakesReadsLate) {
   cluster.isolate_node(kFaultyNode);
   run_period(3s);
-  ASSERT_OK(simulation.run_task(cluster.get_client_machine(), [&] { return insert_profiles(); }));
+  // The isolated node still accepts inserts, which time out unless the client may hedge them.
+  ASSERT_OK(simulation.run_task(cluster.get_client_machine(),
+                                [&] { return insert_profiles({.is_idempotent = true}); }));
   run_period(3s);
   share_device(kDeviceOperationsPerSecond);
   expect_sustained_load();

@@ -76,7 +76,6 @@ class DiskOverloadTest : public LookupFixture, public testing::WithParamInterfac
 
 TEST_P(DiskOverloadTest, SlowDeviceDelaysFewRequests) {
   device_->operations_per_second = 0.88 * demand_per_second_;
-  // Until the queue has overflowed, all misses are late, but no hits.
   const Period onset = run_period(1s);
   EXPECT_LT(onset.get_late_share(), healthy.get_disk_reads_per_read());
   const Period overload = run_period(1s);
@@ -84,6 +83,17 @@ TEST_P(DiskOverloadTest, SlowDeviceDelaysFewRequests) {
   EXPECT_LT(onset.late_write_count + overload.late_write_count,
             0.01 * write_fraction * overload.read_count);
   device_->operations_per_second = demand_per_second_ / 0.75;
+  expect_recovery();
+}
+
+// The device then needs as long as the stall to serve the backlog.
+TEST_P(DiskOverloadTest, BacklogOfADeviceStallIsServedBehindNewerMisses) {
+  device_->operations_per_second = demand_per_second_ / 0.5;
+  device_->busy_until += 100ms;
+  const Period stall = run_period(1s);
+  // A coordinator lends no request memory for the misses of another node.
+  EXPECT_LE(stall.failure_count, GetParam() ? 0.008 * stall.read_count : 0);
+  EXPECT_LT(stall.get_late_share(), 0.04);
   expect_recovery();
 }
 
@@ -141,22 +151,33 @@ INSTANTIATE_TEST_SUITE_P(Routings, DiskOverloadTest, testing::Bool());
 
 class BoundedConcurrencyTest : public LookupFixture {
  protected:
-  static constexpr int kConcurrency = 50;
+  void start_closed_loop(int concurrency, double device_operations_per_second) {
+    requests_per_second = 1;
+    write_fraction = 0;
+    share_device(device_operations_per_second);
+    for (int count = 0; count < concurrency; ++count) {
+      cluster.get_client_machine().spawn_task([this]() -> Task<> {
+        while (true) co_await send_request();
+      });
+    }
+  }
 };
 
 TEST_F(BoundedConcurrencyTest, SlowDeviceServesAllReadsInTurn) {
-  requests_per_second = 1;
-  write_fraction = 0;
-  share_device(500);
-  for (int count = 0; count < kConcurrency; ++count) {
-    cluster.get_client_machine().spawn_task([this]() -> Task<> {
-      while (true) co_await send_request();
-    });
-  }
+  start_closed_loop(50, 500);
   const Period period = run_period(3s);
   EXPECT_GT(cluster.read_metric(0, "widecore_replica_queued_misses_total"), 0);
   EXPECT_EQ(period.failure_count, 0);
   EXPECT_LT(period.max_latency, 1s);
+}
+
+TEST_F(BoundedConcurrencyTest, SheddingEndsAfterABurst) {
+  start_closed_loop(60, 2000);
+  requests_per_second = 30'000;
+  ASSERT_GT(run_period(2s).failure_count, 0);
+  requests_per_second = 1;
+  for (int count = 0; count < 10 && run_period(2s).failure_count != 0;) ++count;
+  EXPECT_EQ(run_period(2s).failure_count, 0);
 }
 
 // Core 0 of the first node receives reads of a key that core 1 owns.

@@ -10,9 +10,9 @@
 
 namespace widecore::replication {
 
-// Holds one core's cache misses while its disk has no room for another read. Once the oldest miss
-// is late, the newest starts first, so a shortage delays only its excess. That backlog is served
-// when the disk has room again. It is refused only if it overflows or persists.
+// Holds one core's cache misses while its disk has no room for another read. A long queue starts
+// its newest miss first, so that a shortage delays only its excess. That backlog is served when the
+// disk has room again, and is refused only if it overflows or persists.
 // See journal/design/disk-overload.md.
 class MissQueue {
  public:
@@ -63,6 +63,15 @@ class MissQueue {
   }
 
  private:
+  enum class State : uint8_t {
+    // The oldest miss starts first, which is the back-pressure for bounded concurrency.
+    in_order,
+    // The newest miss starts first.
+    deferring,
+    // Likewise, and old ones are refused.
+    shedding,
+  };
+
   struct Miss {
     MonotonicTime arrival_time;
     Origin origin = Origin::local;
@@ -81,7 +90,8 @@ class MissQueue {
       dispatch_misses();
   }
   void dispatch_misses();
-  bool is_overload_persistent(MonotonicTime now) const;
+  void update_state(MonotonicTime now);
+  bool should_resume_shedding(MonotonicTime now) const;
   void refuse_oldest_miss();
   void resume_miss(Miss& miss);
 
@@ -92,6 +102,8 @@ class MissQueue {
   std::deque<Miss*> misses_;   // In the order of arrival.
   size_t local_miss_count_ = 0;
   OverflowDetector overflow_;
+  State state_ = State::in_order;
+  MonotonicTime last_long_time_;  // When the length last exceeded the limit.
   MonotonicTime shedding_end_ = MonotonicTime::min();
   Counter& wait_count_ = register_counter("widecore_replica_queued_misses_total",
                                           "Cache misses that waited for room at the disk.");
