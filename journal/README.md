@@ -36,6 +36,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Lookups in datagrams](design/datagram-lookups.md)
 - [Noticing a rolled-back disk](design/disk-recovery.md)
 - [An overloaded disk, and short stalls](design/disk-overload.md)
+- [The first seconds after a failure](design/failover.md)
 - [A rolling restart on busy disks](design/rolling-restart.md)
 - [Bulk writes that yield to lookups](design/bulk-class.md)
 - [One disk scheduler and one backlog curve](design/disk-scheduler.md)

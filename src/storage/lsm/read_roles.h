@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "runtime/clock.h"
 #include "storage/lsm/lsm_options.h"
 #include "storage/lsm/read_histogram.h"
 #include "storage/lsm/table_part.h"
@@ -48,12 +49,18 @@ class ReadRoles {
   const SpanList& get_expected_spans(TableId table_id, TableState& table) const;
   // Grants the read role to the spans with the most lookups per byte, within the write budget.
   void select_read_spans();
+  // Returns the part of `selected` that gets the read role now. Spans that neither have it nor are
+  // expected gain it gradually, and only while their upper runs displace no others from memory.
+  SpanList limit_promotion(TableId table_id, TableState& table, SpanList selected);
+  // Of the upper runs in the read spans of all tables.
+  uint64_t measure_resident_bytes() const;
 
   const LsmOptions& options_;
   std::map<TableId, TableState> tables_;
   TablePartList parts_;
   std::function<SpanList(TableId)> list_expected_spans_;
   bool is_selection_due_ = false;
+  MonotonicTime next_promotion_time_;
 };
 
 }  // namespace widecore::storage

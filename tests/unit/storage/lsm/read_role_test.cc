@@ -69,6 +69,14 @@ class ReadRoleTest : public LsmTest {
     return (get_metric(kDiskReads) - read_count) / count;
   }
 
+  // Makes about 200 lookups a second.
+  void look_up_keys_for(SixthMask mask, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+      look_up_keys(mask, 200);
+      simulation_.run_for(1s);
+    }
+  }
+
   // Flushes `data_fraction` of the data, a tenth of the resident budget at a time, as a store does.
   // Each flush is followed by lookups of `mask`, and a twentieth as many of all tokens.
   Cost run_traffic(SixthMask mask, double data_fraction) {
@@ -165,7 +173,7 @@ TEST_F(ReadRoleTest, SpansOfAFailedPeerGainTheReadRoleAndLoseItAgain) {
   EXPECT_GT(look_up_keys(kOfFailedPeer, 200), 1.5);
   EXPECT_NEAR(get_read_fraction(), 1.0 / 3, 0.07) << "a short outage must cause no merge";
 
-  look_up_keys(kPreferred | kOfFailedPeer, 10'000);
+  look_up_keys_for(kPreferred | kOfFailedPeer, 2min);
   wait_until_idle();
   EXPECT_NEAR(get_read_fraction(), 1.0 / 2, 0.07);
   EXPECT_LT(look_up_keys(kOfFailedPeer, 200), 1.1);
@@ -174,6 +182,22 @@ TEST_F(ReadRoleTest, SpansOfAFailedPeerGainTheReadRoleAndLoseItAgain) {
   EXPECT_NEAR(get_read_fraction(), 1.0 / 3, 0.07);
   run_traffic(0, 0.1);
   EXPECT_OK(check_model());
+}
+
+TEST_F(ReadRoleTest, SurgeOfAFailedPeersLookupsCausesFewMergesAndDisplacesNoRun) {
+  load_table(48_MiB, 4_MiB, 2);
+  run_traffic(kPreferred, 0.2);
+  const double written_bytes = get_metric(kWrittenBytes);
+  const Duration start_time = simulation_.get_elapsed_time();
+  double max_reads_per_lookup = 0;
+  for (int round = 0; round < 60; ++round) {
+    look_up_keys(kOfFailedPeer, 200);
+    max_reads_per_lookup = std::max(max_reads_per_lookup, look_up_keys(kPreferred, 200));
+  }
+  ASSERT_LT(simulation_.get_elapsed_time() - start_time, 20s);
+  EXPECT_LT(get_read_fraction(), 0.4);
+  EXPECT_LT(get_metric(kWrittenBytes) - written_bytes, 4_MiB);
+  EXPECT_LT(max_reads_per_lookup, 1.01);
 }
 
 TEST_F(ReadRoleTest, ExpectedSpansAreMergedBeforeTheFirstLookupAndYieldToObservedOnes) {
@@ -190,7 +214,7 @@ TEST_F(ReadRoleTest, ExpectedSpansAreMergedBeforeTheFirstLookupAndYieldToObserve
   look_up_keys(0b000100, 4000);
   EXPECT_EQ(get_metric(kStandbyBytes), standby_bytes) << "observation must not move the ends";
 
-  look_up_keys(0b100000, 20'000);
+  look_up_keys_for(0b100000, 2min);
   wait_until_idle();
   EXPECT_LT(look_up_keys(0b100000, 200), 1.1);
   EXPECT_NEAR(get_read_fraction(), 1.0 / 6, 0.05);
