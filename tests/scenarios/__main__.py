@@ -53,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--fill-s", type=int, default=30, help="seconds of traffic that fill the caches first")
     add("--control-s", type=int, default=10, help="healthy seconds before the event")
     add("--event-s", type=int, default=60, help="seconds of a fault or of extra traffic")
+    add("--kill-count", type=int, default=10, help="kills of repeated-kills")
     add("--outage-s", type=int, default=900, help="seconds of the outage")
     add("--outage-rate", type=float, default=97_500, help="operations/s of the outage")
     add("--viral-rate", type=float, default=60_000, help="reads/s of viral-key")

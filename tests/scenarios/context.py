@@ -16,6 +16,7 @@ class Options:
     rate: float
     event_s: int
     control_s: int
+    kill_count: int
     outage_s: int
     outage_rate: float
     viral_rate: float

@@ -11,7 +11,7 @@ from faults.injection import block_links, list_links_between, pause_node
 from harness.cluster import Node, run_widecore, wait_until
 from scenarios.context import Context, Options, Scenario
 from scenarios.monitor import Metrics, fetch_metrics
-from scenarios.report import MAX_LATE_SHARE, Check, Recording, check_holds
+from scenarios.report import MAX_LATE_SHARE, Check, Recording, check_holds, find_worst_share
 from scenarios.stock_driver import compare_driver_settings
 from scenarios.throttling import throttle_disk, throttle_link
 from scenarios.traffic import add_counts
@@ -19,6 +19,7 @@ from scenarios.traffic import add_counts
 SLOW_DISK_REQUESTS_PER_SECOND = 200
 SLOW_LINK_MEGABITS_PER_SECOND = 10
 OUTAGE_WRITE_FRACTION = 37_500 / 97_500
+MAX_LATE_SHARE_AFTER_KILL = 0.02  # In any second.
 MIN_DRAIN_SPEEDUP = 5  # 180 s after an outage of 900 s.
 # The pending records of a healthy node include those whose delivery is not yet confirmed.
 CONFIRMATION_DELAY_S = 8
@@ -79,6 +80,35 @@ def kill_node(context: Context) -> None:
     context.sleep_through_event()
     start_node(context, node)
     wait_for_catch_up(context)
+
+
+def kill_nodes_in_turn(context: Context) -> None:
+    """Each node is down for `event_s`. The next kill follows `control_s` after it is ready."""
+    nodes = context.cluster.nodes
+    start_time = time.monotonic()
+    for index in range(context.options.kill_count):
+        time.sleep(context.options.control_s if index else 0)
+        node = nodes[-1 - index % len(nodes)]
+        context.notes[f"kill_{index}_s"] = math.floor(time.monotonic() - start_time)
+        node.kill_process()
+        context.sleep_through_event()
+        context.notes[f"start_{index}_s"] = math.floor(time.monotonic() - start_time)
+        start_node(context, node)
+        wait_until_ready(context, node)
+    wait_for_catch_up(context)
+
+
+def check_repeated_kills(recording: Recording) -> list[Check]:
+    """Adds a check for the seconds in which each node was down."""
+    checks, seconds = check_node_failure(recording), recording.select_event()
+    for index in itertools.count():
+        if f"kill_{index}_s" not in recording.notes:
+            break
+        first, last = (int(recording.notes[f"{step}_{index}_s"]) for step in ("kill", "start"))
+        worst_share = find_worst_share(seconds[first : last + 1])
+        name = f"worst second % of kill {index}"
+        checks.append(Check(name, 100 * worst_share, 100 * MAX_LATE_SHARE_AFTER_KILL))
+    return checks
 
 
 def list_options(options: Options) -> list[str]:
@@ -190,6 +220,9 @@ def check_outage(recording: Recording) -> list[Check]:
 SCENARIOS = {
     "killed-node": Scenario(
         kill_node, check_targets=check_node_failure, list_bench_options=list_options
+    ),
+    "repeated-kills": Scenario(
+        kill_nodes_in_turn, check_targets=check_repeated_kills, list_bench_options=list_options
     ),
     "frozen-node": make_fault_scenario(pause_node),
     "slow-disk": make_fault_scenario(
