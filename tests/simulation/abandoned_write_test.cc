@@ -152,6 +152,21 @@ TEST_F(AbandonedWriteTest, NewWriteWithAnEarlierTimestampGetsTheDefaultTtl) {
   EXPECT_EQ(count_values(), 0U);
 }
 
+TEST_F(AbandonedWriteTest, KnownIssueCopyFromAFastClockGetsALaterDefaultTtl) {
+  const Timestamp timestamp =
+      simulation.run_task(client, [] { return get_wall_microseconds(); }) + to_microseconds(1min);
+  simulation.block_link(client, cluster.get_machine(first_node_));
+  ASSERT_FALSE(write_row({.timeout = 100ms, .timestamp = timestamp}));
+  ASSERT_OK(send_request(protocol::QueryRequest{
+      "INSERT INTO simulation.t (id, v) VALUES (1, 1)",
+      {.consistency = ConsistencyLevel::all, .default_timestamp = timestamp}}));
+  change_schema({"ALTER TABLE simulation.t WITH default_time_to_live = 2"});
+  simulation.heal_network();
+  simulation.run_for(10s);
+  const size_t value_count = count_values();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value_count, 1U), "value_count");
+}
+
 // A known issue: for a node, the delayed copy of a stock driver equals a backfill.
 TEST_F(AbandonedWriteTest, KnownIssueCopyOfAStockDriverReturnsATruncatedRow) {
   simulation.block_link(client, cluster.get_machine(first_node_));

@@ -44,4 +44,4 @@ with a slow clock, sends the same write after the `TRUNCATE`. The node gets the 
 
 With speculative execution or retries of writes, stop the writers or close their connections before such a change.
 
-**Tests.** `AbandonedWriteTest.*`, of which `CopyOfAStockDriverGetsNoLaterDefaultTtl` lost its row. The expected failure is `KnownIssueCopyOfAStockDriverReturnsATruncatedRow`.
+**Tests.** `AbandonedWriteTest.*`, of which `CopyOfAStockDriverGetsNoLaterDefaultTtl` lost its row. The expected failures are `KnownIssueCopy*`.
