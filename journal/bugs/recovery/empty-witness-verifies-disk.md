@@ -16,7 +16,7 @@ It still counts for a node that copies everything anyway. Otherwise two empty no
 **Cost.** If nodes 1 and 2 had acknowledged no write after the image, the disk of node 2 would be intact, and all three nodes would have the same
 state as above. So no rule separates the two runs. With three replicas, a node that reboots while another loses its disk waits for `confirm-disks`,
 and so does the rebuild of the empty one. A power loss of the whole cluster that destroys one disk is such a case, but it already waited until that node returned.
-A restart that keeps the position file is unaffected. `recovery_state` has version 6, and two responses have a further field.
+A restart that keeps the position file is unaffected, and so is a suspended node for which another replica has a waiver. It does wait if both of its witnesses lose their disks during its absence. `recovery_state` has version 6, and two responses have a further field.
 
 **Tried and dropped.** The same rule for a witness whose disk was found to be an old image, with a further observation so that it learns of that in time.
 It made every rebooted node wait beside a single old disk: 90 tests of such rollbacks no longer recovered. And it cannot close the case, because two images of the same moment reveal nothing about each other.

@@ -423,7 +423,7 @@ void DiskLossInjector::confirm_disks_beside_lost_observations() {
   if (last_restored_node_ && cluster_.has_recovered(*last_restored_node_))
     last_restored_node_.reset();
   for (const size_t node : cluster_.list_active_nodes()) {
-    if (node == last_restored_node_ || !cluster_.is_serving(node)) continue;
+    if (node == last_restored_node_ || !cluster_.is_witness(node)) continue;
     convergence::RecoveryService& recovery = *cluster_.get_first_core(node).recovery;
     if (!recovery.get_status().wait_reason.contains(kLostObservationsWaitReason)) continue;
     log_info("the operator confirms the disk of node{}", node);

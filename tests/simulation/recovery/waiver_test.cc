@@ -165,6 +165,18 @@ TEST_F(WaiverTest, EmptyDiskIsRebuiltBesideASuspendedReplica) {
   expect_stored_keys(kRebooted, 2);
 }
 
+TEST_F(WaiverTest, SuspendedNodeReturnsAfterTheRebuildOfAWitness) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  write_all_keys(2, kRebooted);
+  machines_[kRebooted]->cut_power();
+  machines_[kRebooted]->get_disk().wipe_contents();
+  start_node(kRebooted);
+  expect_service(2);
+  start_node(kAbsent);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kAbsent));
+  EXPECT_EQ(count_failed_reads(kAbsent, ConsistencyLevel::quorum, 2), 0);
+}
+
 TEST_F(WaiverTest, CorruptBlockIsRebuiltBesideASuspendedReplica) {
   ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
   compact_node(kRebooted);
