@@ -40,6 +40,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [A rolling restart on busy disks](design/rolling-restart.md)
 - [Bulk writes that yield to lookups](design/bulk-class.md)
 - [One disk scheduler and one backlog curve](design/disk-scheduler.md)
+- [Freed disk blocks stall lookups](design/discards.md)
 - [Snapshots of dropped and truncated tables](design/dropped-tables.md)
 - [Decimals in keys](design/exact-keys.md)
 - [Failure detection](design/failure-detection.md)

@@ -1,11 +1,16 @@
 #include "storage/flusher.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "base/logging.h"
 
 namespace widecore::storage {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+// The size of SSTables over that of their encoded partitions, with a margin.
+constexpr double kSSTableOverheadFactor = 1.125;
 
 uint64_t measure_covered_blocks(const SSTableIndex& index, const LargePartition& partition,
                                 BlockSpan blocks, Tombstone tombstone) {
@@ -70,26 +75,30 @@ void record_deletions(const LsmTree& tree, const PartitionKey& key, const Partit
   }
 }
 
-Task<Result<>> write_large_partition(const LsmTree& tree, RunWriter& writer,
-                                     const PartitionKey& key, const PartitionVersions& versions) {
+// Returns the size of the encoded partition.
+Task<Result<uint64_t>> write_large_partition(const LsmTree& tree, RunWriter& writer,
+                                             const PartitionKey& key,
+                                             const PartitionVersions& versions) {
   ByteBuffer encoded_header;
   versions.merge_headers({}, encoded_header);
   const PartitionHeader header = parse_partition(encoded_header).header;
   writer.begin_partition(key, header);
   record_deletions(tree, key, {.header = header});
   ByteBuffer buffer;
+  uint64_t encoded_bytes = encoded_header.size();
   // The boundaries point into the sealed memtable. Each block starts where the previous one ended,
   // because one of the versions has a block boundary there.
   for (Bytes boundary = kMinPosition; boundary != kMaxPosition;) {
     const BlockView block = versions.merge_blocks({}, {boundary}, header.tombstone, buffer);
     writer.add_block(block.entries, block.range);
     record_deletions(tree, key, {.entries = block.entries});
+    encoded_bytes += block.entries.size();
     boundary = block.range.end;
     if (writer.is_buffer_full()) CO_RETURN_IF_ERROR(co_await writer.write_buffered());
     co_await yield_if_needed();
   }
   writer.end_partition();
-  co_return {};
+  co_return encoded_bytes;
 }
 
 Task<Result<>> commit_checkpoint(RunWriter& writer, Checkpoint checkpoint) {
@@ -172,18 +181,24 @@ Task<Result<>> Flusher::write_memtable(const MemtableSet::Generation& generation
   co_await tree_.wait_for_capacity();
   CO_RETURN_IF_ERROR(co_await tree_.discard_failed_commits());
   update_backlog();
-  RunWriter writer(tree_, generation.memtable.get_memory_bytes());
+  const double memory_bytes = generation.memtable.get_memory_bytes();
+  RunWriter writer(tree_, static_cast<uint64_t>(file_to_memory_ratio_ * memory_bytes));
+  uint64_t encoded_bytes = 0;
   Memtable::Cursor cursor(generation.memtable);
   ByteBuffer buffer;
   PartitionKey key;
   for (PartitionVersions versions; cursor.read_next(key, versions);) {
     co_await yield_if_needed();
     if (live_tables_.is_dropped(key.table_id)) continue;
+    encoded_bytes += sizeof(Token) + key.bytes.size();
     if (const std::optional<Bytes> partition = versions.merge_small_versions(buffer)) {
       writer.add_partition(key, *partition);
+      encoded_bytes += partition->size();
       record_deletions(tree_, key, parse_partition(*partition));
     } else {
-      CO_RETURN_IF_ERROR(co_await write_large_partition(tree_, writer, key, versions));
+      CO_ASSIGN_OR_RETURN(const uint64_t size_bytes,
+                          co_await write_large_partition(tree_, writer, key, versions));
+      encoded_bytes += size_bytes;
     }
     if (writer.is_buffer_full()) {
       CO_RETURN_IF_ERROR(co_await writer.write_buffered());
@@ -193,6 +208,10 @@ Task<Result<>> Flusher::write_memtable(const MemtableSet::Generation& generation
   const Semaphore::Permit permit = co_await checkpoint_mutex_.acquire();
   CO_RETURN_IF_ERROR(
       co_await commit_checkpoint(writer, {generation.last_sequence, has_lost_data_}));
+  // The memory of a small memtable is mostly unused, so its ratio has little weight.
+  file_to_memory_ratio_ =
+      std::lerp(file_to_memory_ratio_, kSSTableOverheadFactor * encoded_bytes / (memory_bytes + 1),
+                std::min(2 * memory_bytes / memtables_.get_capacity_bytes(), 1.0));
   memtables_.mark_flushed();
   co_return {};
 }

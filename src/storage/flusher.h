@@ -47,6 +47,9 @@ class Flusher {
   bool has_lost_data_;
   // Orders the checkpoints.
   Semaphore checkpoint_mutex_{1};
+  // Of recent flushes. A file that is allocated too large is truncated and then fits no later
+  // flush, so the filesystem would discard all of its blocks.
+  double file_to_memory_ratio_ = 1;
   std::optional<Error> error_;
   BacklogReporter backlog_reporter_{SchedulingClass::flush};
   Counter& flush_count_;

@@ -10,6 +10,10 @@ constexpr Duration kFileRemovalPeriod = 1s;
 constexpr Duration kFileReleaseDelay = 10ms;
 // Free files are kept for recycling up to this fraction of the data, or two files.
 constexpr uint64_t kDataBytesPerFreeByte = 32;
+// A merge frees the files of its upper runs together, and the next flushes need that space again.
+// So this many resident budgets are kept too, up to a larger fraction of the data.
+constexpr uint64_t kFreeBytesPerResidentByte = 2;
+constexpr uint64_t kMinDataBytesPerFreeByte = 8;
 
 }  // namespace
 
@@ -236,8 +240,11 @@ Task<> LsmTree::run_file_removal_loop() {
     // The replaced files become free when the reads that use them have ended.
     co_await sleep_for(kFileReleaseDelay);
     has_committed_.reset();
-    co_await context_.file_pool.remove_surplus_files(std::max(
-        2 * get_target_file_size(), compactor_->get_backlog().total_bytes / kDataBytesPerFreeByte));
+    const uint64_t data_bytes = compactor_->get_backlog().total_bytes;
+    co_await context_.file_pool.remove_surplus_files(
+        std::max({2 * get_target_file_size(), data_bytes / kDataBytesPerFreeByte,
+                  std::min(kFreeBytesPerResidentByte * options_.resident_budget_bytes,
+                           data_bytes / kMinDataBytesPerFreeByte)}));
   }
 }
 

@@ -32,6 +32,8 @@ class FilePool {
   Task<Result<PooledFile>> acquire_file(uint64_t expected_size);
   // Allocates an acquired file up to `size`, unless it is larger.
   Task<Result<>> extend_file(File& file, uint64_t size);
+  // Truncates an acquired file to `size`, in steps between which the disk serves other requests.
+  static Task<Result<>> shrink_file(File& file, uint64_t size);
   // No manifest on disk may refer to `file`.
   void release_file(PooledFile file) { release_file(file.number, file.file.get_size()); }
   void release_file(uint64_t number, uint64_t size_bytes);

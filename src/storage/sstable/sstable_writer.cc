@@ -414,7 +414,7 @@ Task<Result<std::shared_ptr<SSTable>>> SSTableWriter::finish_sstable() {
   File& file = output_->pooled.file;
   if (const uint64_t padded_size = align_up(size_, kDiskAlignment);
       file.get_size() > (1 + options_.max_slack_fraction) * padded_size) {
-    CO_RETURN_IF_ERROR(co_await file.truncate_to(padded_size));
+    CO_RETURN_IF_ERROR(co_await FilePool::shrink_file(file, padded_size));
   }
   CO_RETURN_IF_ERROR(co_await file.sync_data());
   const SSTableDescriptor descriptor{output_->pooled.number, salt_, index_.data_size,

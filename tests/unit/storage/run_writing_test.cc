@@ -2,6 +2,7 @@
 
 #include "storage/retired_store.h"
 #include "support/foreground_reads.h"
+#include "support/freed_bytes.h"
 #include "unit/storage/store_test_support.h"
 
 namespace widecore::storage {
@@ -32,6 +33,28 @@ TEST_F(RunWritingTest, RetiredRecordAboveTheSegmentSizeBecomesAnSSTable) {
   });
   ASSERT_OK(reopen_store());
   EXPECT_EQ(count_rows(make_key("key")), 2);
+}
+
+TEST_F(RunWritingTest, FlushesOfSmallRowsAllocateNoExcessSpace) {
+  options_.memory_bytes = 128_MiB;
+  ASSERT_OK(reopen_store());
+  const auto write_until_flush_count = [&](double flush_count) -> Task<> {
+    const ByteBuffer row = encode_row(0, 0, 10);
+    while (get_metric_value("widecore_memtable_flushes_total") < flush_count) {
+      std::array<std::string, 100> keys;
+      std::vector<Task<Result<>>> writes;
+      for (std::string& key : keys) {
+        key = std::to_string(get_random()());
+        writes.push_back(store_->apply_mutation({make_key(key), row}));
+      }
+      CO_ASSERT_OK(co_await when_all_succeed(std::move(writes)));
+    }
+  };
+  run_task([&] { return write_until_flush_count(1); });
+  uint64_t freed_bytes = 0;
+  machine_.spawn_task([&] { return count_freed_bytes(machine_.get_disk(), freed_bytes); });
+  run_task([&] { return write_until_flush_count(4); });
+  EXPECT_LT(freed_bytes, 1_MiB);
 }
 
 // Imports three tables from /data into /new.

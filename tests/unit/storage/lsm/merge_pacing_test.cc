@@ -1,3 +1,4 @@
+#include "support/freed_bytes.h"
 #include "unit/storage/lsm/lsm_test_support.h"
 
 // Merges on a disk whose latency misses the scheduler's target, so that its budget is the minimum.
@@ -130,6 +131,21 @@ TEST_F(MergePacingTest, StandbyMergesKeepUpWithFlushes) {
   EXPECT_LT(version->get_upper_size(), version->runs.front()->size_bytes / 5);
   EXPECT_LT(measure_standby_reads(), 2.6);
   EXPECT_OK(check_model());
+}
+
+TEST_F(MergePacingTest, SteadyFlushesAndMergesRecycleTheFreedFiles) {
+  ASSERT_OK(flush(make_user_batch(kUserCount, kRowsPerUser)));
+  lookup_interval_ = 5ms;
+  run_traffic(100, 100ms, [] {});
+  const double initial_bytes = get_metric("widecore_lsm_flushed_bytes_total");
+  uint64_t freed_bytes = 0;
+  machine_.spawn_task([&] { return count_freed_bytes(disk_, freed_bytes); });
+  run_traffic(200, 100ms, [] {});
+  const double flushed_bytes = get_metric("widecore_lsm_flushed_bytes_total") - initial_bytes;
+  fmt::print("freed: {:.2f} of the flushed bytes, disk: {:.2f} of the data\n",
+             freed_bytes / flushed_bytes,
+             disk_.get_used_bytes() / get_metric("widecore_lsm_data_bytes"));
+  EXPECT_LT(freed_bytes, flushed_bytes / 4);
 }
 
 TEST_F(MergePacingTest, TierMergesOfAnIngestRunAtASteadyRate) {
