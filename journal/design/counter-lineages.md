@@ -37,7 +37,7 @@ It starts with feature level 6, since snapshots that two releases restore must g
 
 ## What remains
 
-A timed-out deletion that only a snapshot has can [split a later batch](../bugs/counters/restore-splits-batch.md) when it is restored into its own table.
+A timed-out deletion that only a snapshot has could [split a later batch](../bugs/counters/restore-splits-batch.md) when it is restored into its own table. That restore is refused, because these remedies fail:
 
 - Dropping the restored tombstones that the table lacks would keep deleted totals after a rollback of all disks. Telling the two cases apart needs the time of each shard's last increment, and races with new ones.
 - Ending the lineages of all replicas whenever one loses its disk would triple the growth. It also needs a durable record of that event, for replicas that are down, and misses a rollback that no witness detects.

@@ -9,10 +9,12 @@
 #include "base/checksum.h"
 #include "cluster/cluster_service.h"
 #include "model/features.h"
+#include "model/merge.h"
 #include "model/partition_transform.h"
 #include "model/table_definition.h"
 #include "replication/coordinator.h"
 #include "runtime/unix_time.h"
+#include "storage/staged_partition.h"
 #include "storage/table_archive.h"
 
 namespace widecore::backup {
@@ -59,41 +61,113 @@ size_t count_restores(Bytes partition) {
   return min_timestamp < 0 ? 1 : 0;
 }
 
+// Returns only the live cells of `partition`, with equal timestamps if `erases_timestamps`.
+ByteBuffer extract_totals(Bytes partition, bool erases_timestamps) {
+  const auto transform_cell = [&](Cell& cell) {
+    if (erases_timestamps) cell.liveness.timestamp = 0;
+    return !cell.is_deleted;
+  };
+  return transform_partition(
+      parse_partition(partition),
+      {transform_cell, [](Tombstone) { return Tombstone(); }, [](Liveness) { return Liveness(); }});
+}
+
+ByteBuffer extract_deletions(Bytes partition) {
+  return transform_partition(
+      parse_partition(partition),
+      {[](Cell& cell) { return cell.is_deleted; }, [](Tombstone tombstone) { return tombstone; },
+       [](Liveness) { return Liveness(); }});
+}
+
+ByteBuffer merge_pair(Bytes first, Bytes second) {
+  ByteBuffer merged;
+  merge_partitions(std::array{first, second}, merged);
+  return merged;
+}
+
+// Whether the timestamps would select another version of a cell than the values, which have its
+// age.
+bool would_hide_totals(Bytes first, Bytes second) {
+  const ByteBuffer merged = merge_pair(extract_totals(first, false), extract_totals(second, false));
+  return extract_totals(merged, true).view() !=
+         merge_pair(extract_totals(first, true), extract_totals(second, true)).view();
+}
+
+// Returns a range that includes all that `part` of a partition can change, apart from the header.
+std::pair<std::string, std::string> find_changed_range(Bytes part) {
+  const PartitionView view = parse_partition(part);
+  if (view.header.tombstone) return {std::string(kMinPosition), std::string(kMaxPosition)};
+  std::string last_position(kMinPosition);
+  for (EntryCursor entry(view.entries); entry.is_valid(); entry.advance()) {
+    last_position = entry.get_position();
+  }
+  return {std::string(storage::find_first_boundary(part)), std::move(last_position)};
+}
+
 replication::RequestOptions make_read_options() {
-  return {.deadline = get_monotonic_time() + kReadTimeout, .has_blocking_read_repair = false};
+  return {.consistency = ConsistencyLevel::all,
+          .deadline = get_monotonic_time() + kReadTimeout,
+          .has_blocking_read_repair = false};
+}
+
+// Repeats `call(replica_map)`, which returns a Task<Result<T>>.
+template <typename Call>
+std::invoke_result_t<Call, const ReplicaMap&> call_coordinator(const BackupServices& services,
+                                                               const TableSchema& table,
+                                                               Call call) {
+  co_return co_await call_replicas_with_retries(
+      [&]() -> std::invoke_result_t<Call, const ReplicaMap&> {
+        const auto replica_map = services.cluster.get_metadata()->find_replica_map(table.keyspace);
+        if (replica_map == nullptr) {
+          co_return make_error(ErrorCode::conflict, "keyspace {} was dropped", table.keyspace);
+        }
+        co_return co_await call(*replica_map);
+      });
+}
+
+using PartPredicate = absl::FunctionRef<bool(Bytes)>;
+
+// Returns whether `matches_part` is true for any page from `start` until one that passes `last`.
+Task<Result<bool>> search_partition(const BackupServices& services, const TableSchema& table,
+                                    Bytes key, std::string start, std::string last,
+                                    PartPredicate matches_part) {
+  while (true) {
+    ByteBuffer ranges;
+    append_range(ranges, {.start = start});
+    const ReadCommand read{.key = {table.table_id, compute_token(key), key},
+                           .slice = {.ranges = ranges},
+                           .now = get_wall_seconds(),
+                           .bypass_cache = true};
+    CO_ASSIGN_OR_RETURN(const ReadResult page,
+                        co_await call_coordinator(services, table, [&](const ReplicaMap& map) {
+                          return services.coordinator.read(map, read, make_read_options());
+                        }));
+    if (matches_part(page.partition)) co_return true;
+    if (!page.has_more || compare_positions(page.resume_position, last) > 0) co_return false;
+    start = page.resume_position.view();
+  }
 }
 
 // Returns whether `matches_part` is true for any part of a partition.
 Task<Result<bool>> search_table(const BackupServices& services, const TableSchema& table,
-                                absl::FunctionRef<bool(Bytes)> matches_part) {
-  const auto call_coordinator = [&](auto call) {
-    return call_replicas_with_retries([&services, &table, call]() -> decltype(call(nullptr)) {
-      const auto replica_map = services.cluster.get_metadata()->find_replica_map(table.keyspace);
-      if (replica_map == nullptr) {
-        co_return make_error(ErrorCode::conflict, "keyspace {} was dropped", table.keyspace);
-      }
-      co_return co_await call(replica_map.get());
-    });
-  };
+                                PartPredicate matches_part) {
   ScanCommand scan{.table_id = table.table_id, .now = get_wall_seconds()};
   for (std::string after_key;; scan.after_key = after_key) {
-    CO_ASSIGN_OR_RETURN(ScanResult page, co_await call_coordinator([&](const ReplicaMap* map) {
-                          return services.coordinator.scan(*map, scan, make_read_options());
+    CO_ASSIGN_OR_RETURN(ScanResult page,
+                        co_await call_coordinator(services, table, [&](const ReplicaMap& map) {
+                          return services.coordinator.scan(map, scan, make_read_options());
                         }));
-    for (ScannedPartition& partition : page.partitions) {
-      ReadResult& part = partition.result;
+    for (const ScannedPartition& partition : page.partitions) {
+      const ReadResult& part = partition.result;
       if (partition.key.empty()) continue;  // It only marks the end of the page.
-      while (!matches_part(part.partition) && part.has_more) {
-        ByteBuffer ranges;
-        append_range(ranges, {.start = part.resume_position});
-        const ReadCommand read{.key = {table.table_id, partition.token, partition.key},
-                               .slice = {.ranges = ranges},
-                               .now = scan.now};
-        CO_ASSIGN_OR_RETURN(part, co_await call_coordinator([&](const ReplicaMap* map) {
-                              return services.coordinator.read(*map, read, make_read_options());
-                            }));
-      }
       if (matches_part(part.partition)) co_return true;
+      if (part.has_more) {
+        CO_ASSIGN_OR_RETURN(const bool is_found,
+                            co_await search_partition(services, table, partition.key,
+                                                      std::string(part.resume_position.view()),
+                                                      std::string(kMaxPosition), matches_part));
+        if (is_found) co_return true;
+      }
       co_await yield_if_needed();
     }
     if (!page.has_more) co_return false;
@@ -102,12 +176,41 @@ Task<Result<bool>> search_table(const BackupServices& services, const TableSchem
   }
 }
 
+// Calls `inspect_part(key, part)` for all parts of the snapshot's table `source_id`.
+Task<Result<>> read_source_parts(const std::vector<Snapshot>& chain, TableId source_id,
+                                 ProgressCounter& progress,
+                                 std::function<Task<Result<>>(Bytes, Bytes)> inspect_part) {
+  const SnapshotManifest& manifest = chain[0].manifest;
+  for (size_t index = 0; index < manifest.data_file_sizes.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(auto reader, co_await SnapshotChainReader::open(chain, index, progress));
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const auto part, co_await reader.read_next_part());
+      if (!part || part->table_id > source_id) break;
+      if (part->table_id != source_id) continue;
+      CO_RETURN_IF_ERROR(co_await inspect_part(part->partition.key, part->partition.data));
+    }
+  }
+  const auto inspect_archived_part = [&](PartitionKey key, Bytes part,
+                                         PositionRange) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(validate_partition(part));
+    co_await progress.add_bytes(part.size());
+    co_return co_await inspect_part(key.bytes, part);
+  };
+  for (size_t index = 0; index < manifest.archives.size(); ++index) {
+    if (manifest.archives[index].id != source_id) continue;
+    CO_RETURN_IF_ERROR(co_await storage::read_table_archive(
+        manifest.archives[index], chain[0].get_archive_prefix(index), inspect_archived_part));
+  }
+  co_return Result<>();
+}
+
 // What the receipts record about the restores into one target.
 struct EarlierRestores {
   // No other source has restored data there, and this one has passed the check for nested restores.
   bool has_only_same_source = false;
   bool has_unlowered_timestamps = false;
   bool has_complete_receipts = false;  // See CounterEvidence.
+  bool had_own_data = false;           // Likewise.
   uint64_t other_receipts_hash = 0;
   Timestamp max_start_time = kMissingTimestamp;  // Of the backups with lowered timestamps.
 };
@@ -132,6 +235,7 @@ Task<Result<EarlierRestores>> collect_earlier_restores(const BackupServices& ser
             table.source_id != table.target_id || (origin && origin->cluster_id != own_cluster_id);
         continue;
       }
+      restores.had_own_data |= table.counter_evidence.had_own_data;
       if (origin) {
         restores.max_start_time = std::max(restores.max_start_time, origin->start_microseconds);
       }
@@ -160,11 +264,13 @@ Task<Result<CounterEvidence>> check_target_sources(const BackupServices& service
   // The hold is the only trace of a cluster restore by release 0.4.0.
   const bool has_complete_receipts = !has_purge_hold || restores.has_complete_receipts;
   if (!target.converter.lowers_timestamps()) co_return CounterEvidence{has_complete_receipts};
-  if (!has_complete_receipts && !restores.has_unlowered_timestamps) {
-    CO_ASSIGN_OR_RETURN(restores.has_unlowered_timestamps,
+  bool has_own_data = false;
+  // Otherwise each snapshot of a backup would scan all that the earlier ones have restored.
+  if (!restores.has_only_same_source || restores.had_own_data) {
+    CO_ASSIGN_OR_RETURN(has_own_data,
                         co_await search_table(services, *target.table, has_unlowered_item));
   }
-  if (restores.has_unlowered_timestamps) {
+  if (restores.has_unlowered_timestamps || (has_own_data && !has_complete_receipts)) {
     co_return make_error(
         ErrorCode::conflict,
         "nothing was restored: counter table {} has data that was restored before feature level "
@@ -172,7 +278,23 @@ Task<Result<CounterEvidence>> check_target_sources(const BackupServices& service
         "this backup and a new one of that table --into a new table",
         format_table_name(*target.table));
   }
-  if (restores.has_only_same_source) co_return CounterEvidence{true, restores.other_receipts_hash};
+  std::optional<RestoredData> restored_data;
+  if (has_own_data) {
+    CO_ASSIGN_OR_RETURN(restored_data, co_await search_source(target));
+  }
+  if (restored_data == RestoredData::hidden_by_target) {
+    co_return make_error(
+        ErrorCode::conflict,
+        "nothing was restored: the backup has data that was restored from counter table {}, whose "
+        "earlier totals would hide it; TRUNCATE the table first, or restore --into a new table",
+        format_table_name(*target.table));
+  }
+  const auto make_evidence = [&](bool are_other_receipts_void) {
+    return CounterEvidence{
+        true, are_other_receipts_void ? std::optional(restores.other_receipts_hash) : std::nullopt,
+        has_own_data};
+  };
+  if (restores.has_only_same_source) co_return make_evidence(true);
 
   size_t restore_count = 0;
   const auto is_restored_twice = [&](Bytes part) {
@@ -180,14 +302,16 @@ Task<Result<CounterEvidence>> check_target_sources(const BackupServices& service
     return restore_count > 1;
   };
   CO_RETURN_IF_ERROR(co_await search_table(services, *target.table, is_restored_twice));
-  if (restore_count == 0) co_return CounterEvidence{true, restores.other_receipts_hash};
+  if (restore_count == 0) co_return make_evidence(true);
   if (restore_count == 1) {
-    CO_ASSIGN_OR_RETURN(const bool has_restored_data, co_await search_source(target));
-    if (!has_restored_data) co_return CounterEvidence{true};
+    if (!restored_data) {
+      CO_ASSIGN_OR_RETURN(restored_data, co_await search_source(target));
+    }
+    if (restored_data == RestoredData::absent) co_return make_evidence(false);
   }
   // The scan may have found the data of a concurrent restore of another node's snapshot.
   CO_ASSIGN_OR_RETURN(restores, co_await collect_earlier_restores(services, ledger, target));
-  if (restores.has_only_same_source) co_return CounterEvidence{true, restores.other_receipts_hash};
+  if (restores.has_only_same_source) co_return make_evidence(true);
   co_return make_error(
       ErrorCode::conflict,
       "nothing was restored: counter table {} has data from another backup, and one of the two "
@@ -198,34 +322,84 @@ Task<Result<CounterEvidence>> check_target_sources(const BackupServices& service
 
 }  // namespace
 
-bool has_restored_counters(Bytes partition) { return count_restores(partition) > 0; }
-
-Task<Result<bool>> find_restored_data(const std::vector<Snapshot>& chain, TableId source_id,
-                                      ProgressCounter& progress) {
-  const SnapshotManifest& manifest = chain[0].manifest;
-  for (size_t index = 0; index < manifest.data_file_sizes.size(); ++index) {
-    CO_ASSIGN_OR_RETURN(auto reader, co_await SnapshotChainReader::open(chain, index, progress));
-    while (true) {
-      CO_ASSIGN_OR_RETURN(const auto part, co_await reader.read_next_part());
-      if (!part) break;
-      if (part->table_id == source_id && has_restored_counters(part->partition.data))
-        co_return true;
-      co_await yield_if_needed();
+Task<Result<>> check_undelivered_deletions(BackupContext& context,
+                                           const std::vector<Snapshot>& chain,
+                                           const RestoreTargets& targets,
+                                           ProgressCounter& progress) {
+  for (const auto& entry : targets) {
+    const RestoreTarget& target = entry.second;
+    const TableSchema& table = *target.table;
+    const std::string& keyspace = target.source->keyspace;
+    if (!is_counter_table(table) || target.converter.lowers_timestamps() ||
+        target.origin == nullptr || entry.first != table.table_id ||
+        std::ranges::all_of(target.origin->placements.at(keyspace).ranges,
+                            &ReplicatedRange::is_caught_up)) {
+      continue;
     }
+    const auto inspect_part = [&](Bytes key, Bytes part) -> Task<Result<>> {
+      const Token token = compute_token(key);
+      if (target.origin->is_caught_up_token(keyspace, token)) co_return Result<>();
+      const ByteBuffer deletions =
+          extract_deletions(target.converter.convert_partition(part, get_wall_seconds(), 0));
+      if (parse_partition(deletions).is_empty()) co_return Result<>();
+      const auto would_lose_totals = [&](Bytes page) {
+        return extract_totals(merge_pair(page, deletions), false).view() !=
+               extract_totals(page, false).view();
+      };
+      auto [start, last] = find_changed_range(deletions);
+      CO_ASSIGN_OR_RETURN(const bool is_found,
+                          co_await search_partition(context.get_services(), table, key, start, last,
+                                                    would_lose_totals));
+      if (!is_found) co_return Result<>();
+      co_return make_error(
+          ErrorCode::conflict,
+          "nothing was restored: counter table {} lacks a deletion at token {} that only this "
+          "snapshot may have had, and that could remove a part of a later batch; restore the "
+          "snapshot --into a new table, TRUNCATE first, or accept that with "
+          "--allow-purged-deletions",
+          format_table_name(table), token);
+    };
+    CO_RETURN_IF_ERROR(co_await read_source_parts(chain, entry.first, progress, inspect_part));
   }
-  bool is_found = false;
-  const auto inspect_part = [&](PartitionKey, Bytes part, PositionRange) -> Task<Result<>> {
-    CO_RETURN_IF_ERROR(validate_partition(part));
-    is_found |= has_restored_counters(part);
-    co_await progress.add_bytes(part.size());
+  co_return Result<>();
+}
+
+Task<Result<RestoredData>> classify_restored_data(const BackupServices& services,
+                                                  const TableSchema& target,
+                                                  const PartitionConverter& converter, Bytes key,
+                                                  Bytes part) {
+  if (count_restores(part) == 0) co_return RestoredData::absent;
+  const ByteBuffer totals =
+      extract_totals(converter.convert_partition(part, get_wall_seconds(), 0), false);
+  // Versions that both have a lowered timestamp are left to the check for nested restores.
+  const auto hides_totals = [&](Bytes page) {
+    const ByteBuffer own_cells = transform_partition(
+        parse_partition(page),
+        {[](Cell& cell) { return cell.liveness.timestamp >= 0; },
+         [](Tombstone) { return Tombstone(); }, [](Liveness) { return Liveness(); }});
+    return would_hide_totals(own_cells, totals);
+  };
+  auto [start, last] = find_changed_range(totals);
+  CO_ASSIGN_OR_RETURN(const bool is_hidden,
+                      co_await search_partition(services, target, key, start, last, hides_totals));
+  co_return is_hidden ? RestoredData::hidden_by_target : RestoredData::present;
+}
+
+Task<Result<RestoredData>> find_restored_data(const BackupServices& services,
+                                              const std::vector<Snapshot>& chain,
+                                              const RestoreTarget& target,
+                                              ProgressCounter& progress) {
+  RestoredData result = RestoredData::absent;
+  const auto inspect_part = [&](Bytes key, Bytes part) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(
+        const RestoredData found,
+        co_await classify_restored_data(services, *target.table, target.converter, key, part));
+    result = std::max(result, found);
     co_return Result<>();
   };
-  for (size_t index = 0; index < manifest.archives.size() && !is_found; ++index) {
-    if (manifest.archives[index].id != source_id) continue;
-    CO_RETURN_IF_ERROR(co_await storage::read_table_archive(
-        manifest.archives[index], chain[0].get_archive_prefix(index), inspect_part));
-  }
-  co_return is_found;
+  CO_RETURN_IF_ERROR(
+      co_await read_source_parts(chain, target.source->table_id, progress, inspect_part));
+  co_return result;
 }
 
 Task<Result<CounterEvidenceMap>> check_counter_sources(BackupContext& context,

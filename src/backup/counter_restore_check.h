@@ -5,6 +5,8 @@
 
 namespace widecore::backup {
 
+struct BackupServices;
+
 // A deletion in a counter table hides all that is restored from another table, even later. So the
 // restore of a snapshot that follows such a deletion would omit increments. Call it on core 0.
 // Errors: conflict: a target has such a deletion. Those of Coordinator::scan().
@@ -12,18 +14,42 @@ Task<Result<>> check_counter_deletions(BackupContext& context, RestoreLedger& le
                                        const SnapshotManifest& manifest,
                                        const RestoreTargets& targets);
 
-// Returns whether the encoded `partition` of a counter table has data from a restore of another.
-bool has_restored_counters(Bytes partition);
-// The same for the snapshot's table `source_id`. `chain` is the snapshot and its bases.
-Task<Result<bool>> find_restored_data(const std::vector<Snapshot>& chain, TableId source_id,
-                                      ProgressCounter& progress);
+// The only copy of a deletion that has timed out can be in the snapshot of a lost disk. Leaders
+// have then assumed that it will never arrive, so it could remove a part of a later statement.
+// `chain` is the snapshot and its bases. Call it on core 0.
+// Errors: conflict: its own table may get such a deletion. Those of Coordinator::read() and of the
+//         files.
+Task<Result<>> check_undelivered_deletions(BackupContext& context,
+                                           const std::vector<Snapshot>& chain,
+                                           const RestoreTargets& targets,
+                                           ProgressCounter& progress);
 
-using RestoredDataSearch = std::function<Task<Result<bool>>(const RestoreTarget&)>;
+// What a table of a backup has from earlier restores of other counter tables, in ascending order.
+enum class RestoredData : uint8_t {
+  absent,
+  present,
+  // The target is the origin of that data, and has an earlier total with a higher timestamp.
+  hidden_by_target,
+};
+
+// Examines one part of a partition of the backup. It runs on any core.
+// Errors: those of Coordinator::read().
+Task<Result<RestoredData>> classify_restored_data(const BackupServices& services,
+                                                  const TableSchema& target,
+                                                  const PartitionConverter& converter, Bytes key,
+                                                  Bytes part);
+// The same for all parts of the source of `target` in `chain`.
+Task<Result<RestoredData>> find_restored_data(const BackupServices& services,
+                                              const std::vector<Snapshot>& chain,
+                                              const RestoreTarget& target,
+                                              ProgressCounter& progress);
+
+using RestoredDataSearch = std::function<Task<Result<RestoredData>>(const RestoreTarget&)>;
 using CounterEvidenceMap = std::map<TableId, CounterEvidence>;  // By the id of the target.
 
 // Each restore into another table lowers the timestamps of counters. So two versions of a cell that
 // have passed through different numbers of such restores would be merged by that number, and not by
-// their age. `search_source` tells whether the backup has restored data for a target. Call it on
+// their age. `search_source` examines the backup's data for a target. Call it on
 // core 0, with the CounterRestoreLocks of `targets`. The receipt must get the result, which has an
 // entry for each counter table from feature level 6 on.
 // Errors: conflict: a target may get such versions. Those of Coordinator::scan() and of the search.

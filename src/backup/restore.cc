@@ -282,7 +282,7 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
                       co_await ledger.get_counter_locks().lock_targets(targets));
   ProgressCounter search_progress(request.report_progress);
   const auto search_source = [&](const RestoreTarget& target) {
-    return find_restored_data(chain, target.source->table_id, search_progress);
+    return find_restored_data(context.get_services(), chain, target, search_progress);
   };
   CO_ASSIGN_OR_RETURN(const CounterEvidenceMap counter_evidence,
                       co_await check_counter_sources(context, ledger, targets, search_source));
@@ -290,6 +290,8 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
     CO_RETURN_IF_ERROR(co_await check_no_deletion_is_purged(context, targets, summary.targets));
     CO_RETURN_IF_ERROR(check_snapshot_kept_deletions(targets));
     CO_RETURN_IF_ERROR(co_await check_counter_deletions(context, ledger, manifest, targets));
+    CO_RETURN_IF_ERROR(
+        co_await check_undelivered_deletions(context, chain, targets, search_progress));
   }
 
   CO_RETURN_IF_ERROR(

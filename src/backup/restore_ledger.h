@@ -29,7 +29,8 @@ struct CounterEvidence {
   bool has_complete_receipts = false;
   // Set if it had no restored data at all: a hash of its receipts from other sources.
   std::optional<uint64_t> void_receipts_hash;
-  WIDECORE_FIELDS(has_complete_receipts, void_receipts_hash)
+  bool had_own_data = false;  // With timestamps that are not lowered.
+  WIDECORE_FIELDS(has_complete_receipts, void_receipts_hash, had_own_data)
 };
 
 struct RestoredTable {

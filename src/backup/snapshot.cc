@@ -526,6 +526,7 @@ Task<Result<SnapshotSummary>> create_snapshot(BackupContext& context,
   if (caught_up) write = batches.write_files(std::move(write), progress);
   Result<> result = co_await std::move(write);
   co_await run_on_all_cores([&] { context.get_services().purge_gate.unfreeze_horizons(); });
+  if (result) co_await confirm_counter_deliveries(context, manifest.schema, origin);
   // A replica stores the cells of a column that it does not know yet.
   if (result && !request.allows_stale_schema)
     result = co_await services.cluster.catch_up_with_log();

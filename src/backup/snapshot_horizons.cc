@@ -11,6 +11,7 @@
 #include "convergence/purge/purge_gate.h"
 #include "convergence/purge/purge_messages.h"
 #include "convergence/recovery/recovery_service.h"
+#include "model/table_definition.h"
 
 namespace widecore::backup {
 namespace {
@@ -18,11 +19,13 @@ namespace {
 constexpr Duration kDeliveryTimeout = 8s;
 constexpr Duration kStateTimeout = 10s;
 
-// Returns true if the local node has every write that `holder` had at the call.
-Task<bool> check_delivery(BackupContext& context, NodeId holder, NodeId local_id) {
-  if (!context.get_services().cluster.is_node_up(holder)) co_return false;
+// Returns true if `peer` has every write that `holder` had at the call. One is the local node.
+Task<bool> check_delivery(BackupContext& context, NodeId holder, NodeId peer) {
+  const cluster::ClusterService& cluster = context.get_services().cluster;
+  const NodeId other_node = holder == cluster.get_metadata()->get_local_node_id() ? peer : holder;
+  if (!cluster.is_node_up(other_node)) co_return false;
   const auto losses = co_await context.recovery.get_context().call_node(
-      holder, convergence::DeliveryWaitRequest{.peer = local_id}, kDeliveryTimeout);
+      holder, convergence::DeliveryWaitRequest{.peer = peer}, kDeliveryTimeout);
   co_return losses && losses->empty();
 }
 
@@ -76,6 +79,35 @@ Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin,
       range.delivered_time = range.is_caught_up && is_start_verified
                                  ? start_time
                                  : find_horizon_bounds(context, range.span).first;
+    }
+  }
+}
+
+Task<> confirm_counter_deliveries(BackupContext& context, const Schema& schema,
+                                  SnapshotOrigin& origin) {
+  std::set<std::string> keyspaces;
+  for (const auto& table : list_tables(schema)) {
+    if (is_counter_table(*table)) keyspaces.insert(table->keyspace);
+  }
+  std::map<NodeId, bool> is_delivered = {{origin.node_id, true}};
+  std::vector<Task<>> checks;
+  const auto check_peer = [&](NodeId peer) -> Task<> {
+    const bool result = co_await check_delivery(context, origin.node_id, peer);
+    is_delivered[peer] = result;
+  };
+  for (const std::string& keyspace : keyspaces) {
+    for (const ReplicatedRange& range : origin.placements.at(keyspace).ranges) {
+      if (!range.is_caught_up) continue;
+      for (const NodeId peer : range.replicas) {
+        if (is_delivered.emplace(peer, false).second) checks.push_back(check_peer(peer));
+      }
+    }
+  }
+  co_await when_all(std::move(checks));
+  for (const std::string& keyspace : keyspaces) {
+    for (ReplicatedRange& range : origin.placements.at(keyspace).ranges) {
+      range.is_caught_up &=
+          std::ranges::all_of(range.replicas, [&](NodeId id) { return is_delivered[id]; });
     }
   }
 }

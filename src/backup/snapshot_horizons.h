@@ -37,6 +37,11 @@ bool may_have_purged_deletions(BackupContext& context, const convergence::PurgeS
                                const SnapshotOrigin& origin, const TableSchema& source,
                                const TableSchema& target);
 
+// Call it once the data is read. It clears ReplicatedRange::is_caught_up in the keyspaces with
+// counters, unless the other replicas have all that the snapshot has.
+Task<> confirm_counter_deliveries(BackupContext& context, const Schema& schema,
+                                  SnapshotOrigin& origin);
+
 // Returns a time before which all replicas of all ranges have every deletion.
 WallSeconds find_min_horizon(BackupContext& context);
 

@@ -26,6 +26,13 @@ bool SnapshotOrigin::is_foreign_token(std::string_view keyspace, Token token) co
   return is_intact && placement != placements.end() && !find_range(placement->second, token);
 }
 
+bool SnapshotOrigin::is_caught_up_token(std::string_view keyspace, Token token) const {
+  const auto placement = placements.find(keyspace);
+  const ReplicatedRange* range =
+      placement == placements.end() ? nullptr : find_range(placement->second, token);
+  return range != nullptr && range->is_caught_up;
+}
+
 bool SnapshotOrigin::is_damaged_token(std::string_view keyspace, Token token,
                                       uint32_t replication_factor) const {
   const auto has_token = [&](storage::TokenSpan span) {

@@ -15,7 +15,8 @@ struct ReplicatedRange {
   storage::TokenSpan span;
   std::vector<NodeId> replicas;
   // The following are set from manifest version 5 on, in snapshots by command.
-  // Whether the snapshot has every write that any replica had at its start.
+  // Whether the snapshot has every write that any replica had at its start. In a keyspace with
+  // counters, all replicas also had its own writes, if release 0.5.0 or later has taken it.
   bool is_caught_up = false;
   // The snapshot includes the effect of every deletion that is dated before this time.
   std::optional<WallSeconds> delivered_time;
@@ -65,6 +66,7 @@ struct SnapshotOrigin {
   // Whether the node may have lost, or never got, a deletion of `token` that other replicas have
   // purged. `replication_factor` is the total that the keyspace had in the snapshot.
   bool is_damaged_token(std::string_view keyspace, Token token, uint32_t replication_factor) const;
+  bool is_caught_up_token(std::string_view keyspace, Token token) const;
   // Whether a DROP or TRUNCATE made the snapshot, which dates it to the end of a second.
   bool is_automatic() const { return (start_microseconds + 1) % 1'000'000 == 0; }
 };

@@ -263,6 +263,39 @@ def test_restore_after_all_disks_return_to_images(start_cluster: StartCluster) -
     assert (read_totals(cluster)[0], read_totals(cluster, partition=1)) == (1101, [1])
 
 
+def test_restore_into_the_rolled_back_origin_is_refused(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(ClusterOptions(1, 1, "128M"))
+    [node] = cluster.nodes
+    create_table(cluster)
+    execute(cluster, f"CREATE TABLE ks.copied {COLUMNS}", format_increment(100))
+    location = ("--host", node.address, f"--location=file://{tmp_path}/backups", "--name=copied")
+    image = copy_data_directory(node)
+    execute(cluster, format_increment(50))
+    node.run_admin_command("snapshot", "--name=origin", "--table=ks.t")
+    assert restore_into_table(node, "origin", "copied") == ""
+    execute(cluster, "UPDATE ks.copied SET a += 1 WHERE p = 0 AND c = 0")
+    snapshot = export_snapshot(node, "copied", "--table=ks.copied")
+    run_widecore("backup", "create", *location, "--table=ks.copied")
+
+    def restore_copy() -> str:
+        shutil.copytree(snapshot, node.data_directory / "snapshots/copied")
+        return restore_into_table(node, "copied", "t")
+
+    # The origin has the latest totals, so it hides nothing.
+    assert restore_copy() == ""
+    assert read_totals(cluster) == [151]
+
+    node.cut_power()
+    replace_data_directory(node, image)
+    cluster.start_all_nodes()
+    assert "earlier totals would hide it" in restore_copy()
+    merge = ("backup", "restore", *location, "--into=ks.t", "--allow-purged-deletions")
+    assert "earlier totals would hide it" in run_widecore(*merge, check=False).stderr
+    assert read_totals(cluster) == [100]
+
+
 def start_datacenters(start_cluster: StartCluster) -> LocalCluster:
     """Each node is the only replica of its datacenter."""
     cluster = start_cluster(ClusterOptions(3, 1, "128M", FAST_PURGING, datacenter_count=3))

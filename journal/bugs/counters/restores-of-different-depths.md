@@ -30,6 +30,8 @@ A comparison of the group ids in the target and the backup would need no receipt
 **Cost.** The restore of a counter table asks all nodes for their receipts, locks and purge states. Unless the receipts name only the same source, it scans the target, and perhaps reads the backup twice.
 The refusal also covers unrelated tables if one has restored data, and a table into which 0.4.0 has restored only its own backup.
 
-**Open.** The check misses a target that is the rolled-back origin of the backup's restored data.
+**A rolled-back origin.** A table was restored into a second one, was rolled back, and then got the second one's backup. Its own earlier totals hid the later ones.
+If the target has data of its own, the restore now reads the partitions for which the backup has restored data, and is refused if a timestamp would select the earlier version of a cell.
+That reads the backup twice. The test is `test_restore_into_the_rolled_back_origin_is_refused`.
 
 **Tests.** `CounterRestoreTest.*`, `test_snapshots_from_before_and_after_a_restore_are_not_merged`, `test_restore_of_an_earlier_release_is_not_continued` and `test_snapshot_after_a_cluster_restore_of_an_earlier_release`.

@@ -147,20 +147,26 @@ class ClusterRestore {
     co_return Result<>();
   }
 
-  Task<Result<bool>> find_restored_counters(const RestoreTarget& target) {
+  SegmentJob make_target_job(SegmentJob::Kind kind, const RestoreTarget& target) const {
+    SegmentJob job = make_segment_job(kind, request_.location, summary_.backup, target.source);
+    job.target = target.table;
+    job.is_same_table = is_same_cluster_ && target.source->uuid == target.table->uuid;
+    return job;
+  }
+
+  Task<Result<RestoredData>> find_restored_counters(const RestoreTarget& target) {
     SegmentScheduler scheduler(context_, request_.report_progress);
     co_await scheduler.add_segments(
-        make_segment_job(SegmentJob::Kind::verify, request_.location, summary_.backup,
-                         target.source),
+        make_target_job(SegmentJob::Kind::classify_counters, target),
         summary_.backup.manifest.list_segments(target.source->table_id));
-    bool is_found = false;
+    RestoredData found = RestoredData::absent;
     CO_RETURN_IF_ERROR(co_await scheduler.run_jobs(
         [&](const SegmentId&, const Result<SegmentResult>& result) -> Task<Result<>> {
           CO_RETURN_IF_ERROR(result);
-          is_found |= result->has_restored_counters;
+          found = std::max(found, result->restored_data);
           co_return Result<>();
         }));
-    co_return is_found;
+    co_return found;
   }
 
   Task<Result<>> record_counter_receipt() {
@@ -282,10 +288,7 @@ class ClusterRestore {
       const auto& finished_indexes = checkpoint_.finished_segments[hash] =
           std::move(earlier.finished_segments[hash]);
       summary_.resumed_segment_count += finished_indexes.size();
-      SegmentJob job = make_segment_job(SegmentJob::Kind::restore, request_.location,
-                                        summary_.backup, target.source);
-      job.target = target.table;
-      job.is_same_table = is_same_cluster_ && target.source->uuid == target.table->uuid;
+      SegmentJob job = make_target_job(SegmentJob::Kind::restore, target);
       job.min_expiry = min_expiry;
       std::vector<SegmentAttempt> ring_segments;
       std::vector<SegmentAttempt> batch_segments;

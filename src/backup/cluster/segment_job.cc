@@ -9,7 +9,6 @@
 #include "backup/table_selection.h"
 #include "cluster/cluster_service.h"
 #include "model/omitted_cells.h"
-#include "model/table_definition.h"
 #include "runtime/scheduling/backlog.h"
 #include "storage/store.h"
 
@@ -110,15 +109,30 @@ Task<Result<>> restore_parts(SegmentReader& reader, const TableSchema& table,
   }
 }
 
+// The sender has refused a missing column, unless its operator has allowed that.
+Result<PartitionConverter> create_converter(BackupContext& context, const SegmentJob& job) {
+  return PartitionConverter::create(context.get_services().cluster.get_metadata()->get_schema(),
+                                    *job.source, *job.target, job.is_same_table,
+                                    /*skips_missing_columns=*/true);
+}
+
+Task<Result<>> classify_counters(BackupContext& context, SegmentReader& reader,
+                                 const SegmentJob& job, SegmentResult& result) {
+  CO_ASSIGN_OR_RETURN(const PartitionConverter converter, create_converter(context, job));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::optional<PartitionPart> part, co_await reader.read_next_part());
+    if (!part) co_return Result<>();
+    CO_ASSIGN_OR_RETURN(const RestoredData found,
+                        co_await classify_restored_data(context.get_services(), *job.target,
+                                                        converter, part->key, part->data));
+    result.restored_data = std::max(result.restored_data, found);
+  }
+}
+
 // Sets SegmentResult::oversized_partition of `result`.
 Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader, const SegmentJob& job,
                                SegmentResult& result) {
-  // The sender has refused a missing column, unless its operator has allowed that.
-  CO_ASSIGN_OR_RETURN(
-      const PartitionConverter converter,
-      PartitionConverter::create(context.get_services().cluster.get_metadata()->get_schema(),
-                                 *job.source, *job.target, job.is_same_table,
-                                 /*skips_missing_columns=*/true));
+  CO_ASSIGN_OR_RETURN(const PartitionConverter converter, create_converter(context, job));
   PartitionRestorer restorer(context, job.min_expiry);
   const Result<> read_status = co_await restore_parts(reader, *job.target, converter, restorer);
   const Result<> write_status = co_await restorer.wait_for_writes();
@@ -129,22 +143,18 @@ Task<Result<>> restore_segment(BackupContext& context, SegmentReader& reader, co
   co_return read_status ? write_status : read_status;
 }
 
-Task<Result<>> verify_parts(SegmentReader& reader, const TableSchema& table,
-                            SegmentResult& result) {
-  const bool has_counters = is_counter_table(table);
+Task<Result<>> verify_parts(SegmentReader& reader) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<PartitionPart> part, co_await reader.read_next_part());
     if (!part) co_return Result<>();
-    result.has_restored_counters |= has_counters && has_restored_counters(part->data);
     if (!has_placeholders(part->data)) continue;
     co_return make_error(ErrorCode::corruption, "the partition at token {}: {}",
                          compute_token(part->key), kPlaceholderDescription);
   }
 }
 
-Task<Result<>> verify_segment(SegmentReader& reader, const TableSchema& table,
-                              SegmentResult& result) {
-  const Result<> status = co_await verify_parts(reader, table, result);
+Task<Result<>> verify_segment(SegmentReader& reader) {
+  const Result<> status = co_await verify_parts(reader);
   if (status || status.error().code != ErrorCode::corruption) co_return status;
   CO_ASSIGN_OR_RETURN(std::vector<std::string> damage, co_await reader.list_further_damage());
   damage.insert(damage.begin(), status.error().message);
@@ -165,9 +175,10 @@ Task<Result<SegmentResult>> read_segment(BackupContext& context, BackupLocation&
   }
   SegmentReader reader(location, job.directory, *index, name);
   SegmentResult result{index->get_totals().byte_count, index->partition_count};
-  const Result<> status = co_await (job.kind == SegmentJob::Kind::restore
+  const Result<> status = co_await (job.kind == SegmentJob::Kind::verify ? verify_segment(reader)
+                                    : job.kind == SegmentJob::Kind::restore
                                         ? restore_segment(context, reader, job, result)
-                                        : verify_segment(reader, *job.source, result));
+                                        : classify_counters(context, reader, job, result));
   co_await reader.wait_for_transfer();
   if (!status) co_return std::unexpected(status.error());
   co_return result;
@@ -194,6 +205,7 @@ bool is_well_formed(const SegmentJob& job) {
     case SegmentJob::Kind::verify:
       return job.source != nullptr;
     case SegmentJob::Kind::restore:
+    case SegmentJob::Kind::classify_counters:
       return job.source != nullptr && job.target != nullptr;
   }
   return false;

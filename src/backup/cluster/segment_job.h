@@ -2,6 +2,7 @@
 
 #include "backup/backup_context.h"
 #include "backup/cluster/backup_format.h"
+#include "backup/counter_restore_check.h"
 #include "model/cell.h"
 #include "rpc/rpc_service.h"
 
@@ -12,16 +13,15 @@ struct SegmentResult {
   uint64_t byte_count = 0;
   uint64_t partition_count = 0;
   std::map<TableId, SegmentAttempt> saved_segments{};
-  std::string oversized_partition{};   // See PartitionRestorer::get_oversized_partition().
-  bool has_restored_counters = false;  // Set by `verify`. See has_restored_counters().
-  WIDECORE_FIELDS(byte_count, partition_count, saved_segments, oversized_partition,
-                  has_restored_counters)
+  std::string oversized_partition{};  // See PartitionRestorer::get_oversized_partition().
+  RestoredData restored_data = RestoredData::absent;  // Set by `classify_counters`.
+  WIDECORE_FIELDS(byte_count, partition_count, saved_segments, oversized_partition, restored_data)
 
   BackupTotals get_totals() const { return {byte_count, partition_count}; }
 };
 
 struct SegmentJob {
-  enum class Kind : uint8_t { save, verify, restore };
+  enum class Kind : uint8_t { save, verify, restore, classify_counters };
 
   static constexpr rpc::Verb kVerb{236, rpc::Lane::bulk, SchedulingClass::scan};
   using Response = SegmentResult;
@@ -37,11 +37,11 @@ struct SegmentJob {
   // For `save`.
   ConsistencyLevel consistency = ConsistencyLevel::quorum;
   uint64_t object_bytes = 0;
-  // For `restore`. See PartitionConverter.
+  // For `restore` and `classify_counters`. See PartitionConverter.
   std::shared_ptr<const TableSchema> target;
   bool is_same_table = false;
   WallSeconds min_expiry = 0;
-  uint64_t attempt_id = 0;  // For `verify` and `restore`. See SegmentAttempt.
+  uint64_t attempt_id = 0;  // For all kinds but `save`. See SegmentAttempt.
   WIDECORE_FIELDS(kind, core, min_epoch, location, directory, backup_id, segment, source,
                   consistency, object_bytes, target, is_same_table, min_expiry, attempt_id)
 };

@@ -588,8 +588,8 @@ TEST_F(CounterBatchTest, StaticCounterBecomesSmallAgainAfterResetsOfARow) {
 }
 
 // The only copy of a timed-out deletion is in a snapshot, which is restored after the horizon has
-// passed the deletion. The result should be both rows or neither.
-TEST_F(CounterBatchTest, KnownIssueRestoredDeletionThatNoReplicaHadSplitsALaterBatch) {
+// passed the deletion. It would remove only the first row of the batch.
+TEST_F(CounterBatchTest, RestoredDeletionThatNoReplicaHadSplitsNoLaterBatch) {
   SimulatedMachine& machine = cluster.get_machine(0);
   const auto run_command = [&](std::string name, server::AdminArguments arguments) {
     return simulation.run_task(cluster.get_client_machine(), [&] {
@@ -614,8 +614,16 @@ TEST_F(CounterBatchTest, KnownIssueRestoredDeletionThatNoReplicaHadSplitsALaterB
   wait_for_purge_horizon();
   ASSERT_OK(execute_query(1, make_batch({make_update("a += 10", 0), make_update("a += 10", 1)})));
   for (const auto& [path, contents] : files) disk.write_file(path, contents);
-  ASSERT_OK(run_command("restore", {{"name", "last"}, {"table", "ks.r"}}));
-  EXPECT_THAT(read_columns(2, "CAST(c AS bigint), a"), ElementsAre(1, 10));
+  const auto result = run_command("restore", {{"name", "last"}, {"table", "ks.r"}});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("a part of a later batch"));
+  EXPECT_THAT(read_columns(2, "CAST(c AS bigint), a"), ElementsAre(0, 11, 1, 10));
+
+  // The deletion is harmless once the table has a later one.
+  ASSERT_OK(execute_query(1, "DELETE FROM ks.r WHERE k = 0"));
+  ASSERT_OK(execute_query(1, make_batch({make_update("a += 5", 0), make_update("a += 5", 1)})));
+  EXPECT_OK(run_command("restore", {{"name", "last"}, {"table", "ks.r"}}));
+  EXPECT_THAT(read_columns(2, "CAST(c AS bigint), a"), ElementsAre(0, 5, 1, 5));
 }
 
 // The only copy of a batch is in an image of the leader's disk. The leader increments one of its
