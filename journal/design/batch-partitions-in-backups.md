@@ -30,6 +30,9 @@ Only the last was built.
 the hold keeps, so a pause would have grown with the length of the backup. Rounds therefore read only recently dated records. That alone
 would rest on clocks, so one full scan follows the pause.
 
+**A second one.** Core 0 first sent all 256 reads of a scan at once. They were relayed to the other cores, filled the limit for relayed reads, and a
+client's batch failed with `Overloaded`. Each read now starts on its owning core, and only a long round trip raises their number above 32 for each core.
+
 ## Costs and limits
 
 - A batch with a timeout below the pause fails. While a backlog is read, closed-loop clients get one batch for each window.

@@ -119,6 +119,11 @@ std::vector<std::string> describe_backup_holds(const Schema& schema, WallSeconds
   return descriptions;
 }
 
+CoreId find_owning_core(const BackupServices& services, Token token) {
+  const cluster::ClusterMetadata& metadata = *services.cluster.get_metadata();
+  return metadata.get_owning_core(metadata.get_local_node_id(), token);
+}
+
 std::set<std::string> list_keyspaces_with_tables(const Schema& schema) {
   std::set<std::string> keyspaces;
   for (const auto& table : list_tables(schema)) keyspaces.insert(table->keyspace);

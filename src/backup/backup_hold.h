@@ -6,6 +6,7 @@
 #include "model/backup_holds.h"
 #include "model/cell.h"
 #include "model/schema.h"
+#include "model/token.h"
 
 // The BackupHold of a backup or a snapshot, which lets it save each logged batch whole.
 namespace widecore::backup {
@@ -53,6 +54,15 @@ void start_hold_expiry(BackupContext& context);
 
 // Describes each hold that delays purging and erasure, and how it ends.
 std::vector<std::string> describe_backup_holds(const Schema& schema, WallSeconds now);
+
+CoreId find_owning_core(const BackupServices& services, Token token);
+
+// Calls `function` on the core that owns `token`. A read on another core would be relayed, and take
+// a share of the limit for the relayed reads of clients.
+template <typename Function>
+auto run_on_owning_core(const BackupServices& services, Token token, Function function) {
+  return run_on_core(find_owning_core(services, token), std::move(function));
+}
 
 // Returns the keyspaces that have a table.
 std::set<std::string> list_keyspaces_with_tables(const Schema& schema);

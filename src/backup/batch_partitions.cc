@@ -6,9 +6,9 @@
 #include "backup/batch_pause.h"
 #include "backup/held_batch_scanner.h"
 #include "backup/memory_bounded_loop.h"
+#include "backup/table_selection.h"
 #include "base/checksum.h"
 #include "base/logging.h"
-#include "cluster/cluster_service.h"
 #include "model/merge.h"
 #include "runtime/scheduling/backlog.h"
 
@@ -170,13 +170,13 @@ class BatchPartitionSaver {
                                       MemoryBoundedLoop& loop) {
     if (!large_partitions_.contains(id)) {
       const TableSchema& table = *tables_.at(id.table_id);
-      const cluster::ClusterMetadata& metadata = *context_.get_services().cluster.get_metadata();
-      const CoreId core = metadata.get_owning_core(metadata.get_local_node_id(), id.token);
-      CO_ASSIGN_OR_RETURN(const std::optional<ByteBuffer> partition,
-                          co_await run_on_core(core, [&] {
-                            return read_small_partition(context_.get_services(), table, id.key,
-                                                        mutations, kReadConsistency);
-                          }));
+      const auto read_partition = [&] {
+        return read_small_partition(context_.get_services(), table, id.key, mutations,
+                                    kReadConsistency);
+      };
+      CO_ASSIGN_OR_RETURN(
+          const std::optional<ByteBuffer> partition,
+          co_await run_on_owning_core(context_.get_services(), id.token, read_partition));
       loop.record_size(partition ? partition->size() : kDefaultByteLimit);
       if (partition) {
         record_read(id);
@@ -219,8 +219,12 @@ class BatchPartitionSaver {
       if (!handler_permit) handler_permit = co_await handler_mutex_.acquire();
       co_return co_await handle_part_(table, part);
     };
-    const Result<> status = co_await scan_large_partition(context_.get_services(), table, id.key,
-                                                          mutations, kReadConsistency, handle_part);
+    const Result<> status = co_await run_on_owning_core(context_.get_services(), id.token, [&] {
+      return scan_large_partition(context_.get_services(), table, id.key, mutations,
+                                  kReadConsistency, [&](PartitionPart part) {
+                                    return run_on_core(0, [&, part] { return handle_part(part); });
+                                  });
+    });
     if (!was_opened) opening_views_.mark_done();
     if (large_status_) large_status_ = status;
   }

@@ -22,8 +22,6 @@ HeldBatchScanner::HeldBatchScanner(BackupContext& context, std::set<std::string>
     : context_(context),
       keyspaces_(std::move(keyspaces)),
       handle_batch_(std::move(handle_batch)),
-      retained_batches_(context.get_services().cluster, context.get_services().coordinator,
-                        kPageTimeout),
       full_change_count_(hold_change_count),
       new_range_{.min_change_count = hold_change_count},
       max_clock_lag_(kInitialClockLag) {}
@@ -131,8 +129,16 @@ Task<Result<>> HeldBatchScanner::scan_bucket(std::string keyspace, int bucket,
     const auto log = context_.get_services().cluster.get_metadata()->get_schema().find_table(
         keyspace, kBatchLogTableName);
     if (log == nullptr) co_return Result<>();
-    const Result<> status =
-        co_await retained_batches_.scan_bucket(*log, bucket, range, handle_batch);
+    const Result<> status = co_await run_on_owning_core(
+        context_.get_services(), compute_token(cql::make_bucket_key(bucket)),
+        [&]() -> Task<Result<>> {
+          const BackupServices& services = context_.get_services();
+          cql::RetainedBatches batches(services.cluster, services.coordinator, kPageTimeout);
+          co_return co_await batches.scan_bucket(
+              *log, bucket, range, [&](const cql::HeldBatch& held) {
+                return run_on_core(0, [&] { return handle_batch(held); });
+              });
+        });
     if (status) co_return status;
     if (!failure_time) failure_time = get_monotonic_time();
     if (!should_retry_request(status.error(), *failure_time)) {

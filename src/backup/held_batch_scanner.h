@@ -46,7 +46,6 @@ class HeldBatchScanner {
   BackupContext& context_;
   const std::set<std::string> keyspaces_;
   const Handler handle_batch_;
-  cql::RetainedBatches retained_batches_;
   MemoryBoundedLoop bucket_loop_;
 
   bool needs_full_scan_ = true;
