@@ -189,8 +189,8 @@ bool may_have_purged_deletions(BackupContext& context, const convergence::PurgeS
   WallSeconds grace = target.options.gc_grace_seconds;
   if (is_own_table) grace = std::min<WallSeconds>(grace, source.options.gc_grace_seconds);
   // Present if the table had data before any restore.
-  const std::optional<WallSeconds> first_write_time =
-      is_own_table ? 0 : state.find_first_write_time(target.table_id);
+  std::optional<WallSeconds> first_write_time = state.find_first_write_time(target.table_id);
+  if (is_own_table) first_write_time = first_write_time.value_or(0);
   if (!first_write_time && !state.has_hold_time(target.table_id)) return false;
   const WallSeconds former_horizon = state.get_former_horizon(target.table_id);
   const bool counts_former_horizon =

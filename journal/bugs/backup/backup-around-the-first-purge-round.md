@@ -6,8 +6,8 @@
 into an empty table, but `check-restore` says `incomplete` and names the first two snapshots as outdated. No flag overrides that.
 
 **Cause.** `record_delivered_times` records the horizon 0 for a range that is not caught up and has had no purge round. `may_have_purged` is then true for any later horizon, however new the table is.
-The refusal to restore such a snapshot into the live table has the same cause.
+The refusal to restore such a snapshot into the live table had the same cause, and [is fixed](restore-into-live-table.md#holds).
 
-**Open.** No fix was attempted. The error is a false alarm, whereas a wrong bound would report a restore that returns deleted rows as `complete`.
+**Open.** That fix asks all replicas for the table's first write, and a snapshot beside a down replica cannot. Its own node may have seen the table's creation late. The error is a false alarm, whereas a wrong bound would report a restore that returns deleted rows as `complete`.
 
 **Test.** `PurgeBetweenSnapshotsTest.KnownIssueSnapshotsAroundTheFirstPurgeRoundAreIncomplete`, an expected failure.

@@ -36,8 +36,8 @@ although the hold of the first had stopped all purging. Once all nodes are upgra
 **Failed attempt.** At first only that horizon counted while the hold lasted. During an upgrade a hold records none, so the horizon of an earlier raise of `gc_grace_seconds` counted instead,
 and an independent model that tested upgrades restored purged rows. That was undone, so the needless refusal remains. Telling the two records apart needs a new format.
 
-**Open.** A snapshot that is taken beside a down replica before the first purge round has no bound on the age of the deletions that it lacks, so its own table refuses it after that round.
-The table's creation would be a bound, but it is not stored. The time of the first write is none for a table from an earlier release.
+A snapshot that is taken beside a down replica before the first purge round has no bound on the age of the deletions that it lacks, so its own table refused it after that round.
+The time of the first write now bounds them there too, unless a [restart has lost the creation time](restart-loses-creation-time.md). It is 0 for a table from an earlier release.
 
 ## Cost
 
@@ -47,4 +47,4 @@ One more request to each replica. `purge_state` has version 3. A restore into th
 
 `PurgeBetweenSnapshotsTest.RestoreIntoTheLiveTableReturnsNoPurgedRow`, `PurgeUnderATemporaryGraceIsRemembered`, `RestoreAfterTheEndOfTheHoldReturnsNoPurgedRow` and `BackupUnderTheSnapshotOfALaterTruncateIsNotComplete`.
 `FirstRestoreIntoAnotherTableReturnsNoPurgedRow` and `OldSnapshotIsRestoredIntoATableWithOnlyRecentWrites` cover the first restore. Three tests that merge into a live table after a purge round now pass the flag.
-`HoldDoesNotHideAPurgeUnderATemporaryGrace` and `HoldWithoutARecordedHorizonHidesNoPurge` cover holds. Expected failures: `KnownIssueSnapshotBeforeTheFirstPurgeRoundIsRefused` and `KnownIssueRestoreIntoTheLiveTableIsRefusedUnderItsHold`.
+`HoldDoesNotHideAPurgeUnderATemporaryGrace` and `HoldWithoutARecordedHorizonHidesNoPurge` cover holds. `SnapshotBesideAnIsolatedReplicaIsRestoredAfterTheFirstRound` covers that bound. Expected failure: `KnownIssueRestoreIntoTheLiveTableIsRefusedUnderItsHold`.

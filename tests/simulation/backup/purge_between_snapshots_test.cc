@@ -424,8 +424,20 @@ TEST_F(PurgeBetweenSnapshotsTest, KnownIssueRestoreIntoTheLiveTableIsRefusedUnde
   EXPECT_THAT(select_rows(kSelectAll), IsEmpty());
 }
 
-// A known issue: without a purge round, nothing bounds the age of a deletion that a snapshot lacks.
-TEST_F(PurgeBetweenSnapshotsTest, KnownIssueSnapshotBeforeTheFirstPurgeRoundIsRefused) {
+// Without a purge round, only the first write bounds the age of a deletion that a snapshot lacks.
+TEST_F(PurgeBetweenSnapshotsTest, SnapshotBesideAnIsolatedReplicaIsRestoredAfterTheFirstRound) {
+  execute_queries(
+      {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
+  cluster_.isolate_node(2);
+  simulation_.run_for(5s);
+  take_snapshot(0);
+  cluster_.end_isolations();
+  simulation_.run_for(20s);
+  EXPECT_EQ(get_command_error(0, "restore", {{"name", "backup"}}), "");
+}
+
+// A known issue: a restart loses the creation time of the table.
+TEST_F(PurgeBetweenSnapshotsTest, KnownIssueRestartBeforeTheFirstPurgeRoundRefusesASnapshot) {
   execute_queries(
       {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
   cluster_.get_machine(2).cut_power();
@@ -437,7 +449,7 @@ TEST_F(PurgeBetweenSnapshotsTest, KnownIssueSnapshotBeforeTheFirstPurgeRoundIsRe
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may have purged deletions");
 }
 
-// A known issue with the same cause.
+// A known issue: a snapshot does not record that bound.
 TEST_F(PurgeBetweenSnapshotsTest, KnownIssueSnapshotsAroundTheFirstPurgeRoundAreIncomplete) {
   execute_queries(
       {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
