@@ -124,7 +124,7 @@ void CachePolicy::readmit_node(const Node& evicted, Node& node, size_t size_byte
   node.state_ = evicted.state_;
   node.state_.size_bytes = size_bytes;
   node.state_.is_in_window = false;
-  get_main_shard(node).push_back(node);
+  main_.push_back(node);
   main_bytes_ += size_bytes;
   ++node_count_;
 }
@@ -153,33 +153,25 @@ void CachePolicy::move_to_main_queue(Node& node) {
   main_bytes_ += node.state_.size_bytes;
   node.state_.is_in_window = false;
   node.unlink();
-  get_main_shard(node).push_back(node);
+  main_.push_back(node);
 }
 
-IntrusiveList<CachePolicy::Node>* CachePolicy::select_sweep_shard() {
-  for (size_t count = 0; count < kMainShardCount; ++count) {
-    sweep_shard_index_ = (sweep_shard_index_ + 1) % kMainShardCount;
-    if (!main_shards_[sweep_shard_index_].empty()) return &main_shards_[sweep_shard_index_];
-  }
-  return nullptr;
-}
-
+// Each step needs the node that the previous one prefetched.
 void CachePolicy::advance_sweep(TrimFunction trim_entry) {
-  IntrusiveList<Node>* const shard = select_sweep_shard();
-  if (shard == nullptr) return;
-  Node& node = shard->pop_front();
+  if (main_.empty()) return;
+  Node& node = main_.pop_front();
   if (node.state_.trim_epoch != epoch_) {
     node.state_.trim_epoch = epoch_;
     resize_node(node, trim_entry(node));
   }
   sample_count_ = main_victim_.empty() ? 1 : sample_count_ + 1;
   if (main_victim_.empty() || compute_score(node) < compute_score(main_victim_.front())) {
-    if (!main_victim_.empty()) get_main_shard(main_victim_.front()).splice_back(main_victim_);
+    main_.splice_back(main_victim_);
     main_victim_.push_back(node);
   } else {
-    shard->push_back(node);
+    main_.push_back(node);
   }
-  if (!shard->empty()) prefetch_node(shard->front());
+  if (!main_.empty()) prefetch_node(main_.front());
 }
 
 CachePolicy::Node& CachePolicy::select_victim(TrimFunction trim_entry) {

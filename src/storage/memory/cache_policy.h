@@ -100,7 +100,6 @@ class CachePolicy {
   // A saturated count may stand for any number of reads, so it outweighs any size, even when
   // halved.
   static constexpr uint8_t kHotReadCount = kMaxReadCount / 2;
-  static constexpr size_t kMainShardCount = 16;
 
   struct Ghost {
     uint16_t hash_suffix = 0;
@@ -119,11 +118,6 @@ class CachePolicy {
   size_t& get_queue_bytes(const Node& node) {
     return node.state_.is_in_window ? window_bytes_ : main_bytes_;
   }
-  IntrusiveList<Node>& get_main_shard(const Node& node) {
-    return main_shards_[node.hash % kMainShardCount];
-  }
-  // Advances to the next shard that has a node. Returns null if there is none.
-  IntrusiveList<Node>* select_sweep_shard();
   GhostSet& get_ghost_set(uint64_t hash);
   // Returns the read count of the key's ghost, or 0, and removes the ghost.
   uint8_t consume_ghost(uint64_t hash, size_t size_bytes);
@@ -139,11 +133,8 @@ class CachePolicy {
   size_t capacity_bytes_;
   size_t window_target_bytes_;
   IntrusiveList<Node> window_;
-  // The main queue, sharded by hash. The sweep visits the shards in turn, so that the prefetches of
-  // their first nodes overlap.
-  std::array<IntrusiveList<Node>, kMainShardCount> main_shards_;
-  size_t sweep_shard_index_ = 0;
-  // The node with the least score that the sweep has passed, if any. It is in the main queue.
+  IntrusiveList<Node> main_;
+  // The node with the least score that the sweep has passed, if any. It counts as part of main_.
   IntrusiveList<Node> main_victim_;
   size_t sample_count_ = 0;  // The nodes from which main_victim_ was chosen.
   size_t window_bytes_ = 0;
