@@ -45,6 +45,8 @@ void ReadHandler::handle_read(const rpc::Responder& responder, Bytes payload) {
     return responder.send_error(validity.error());
   }
   const PartitionKey& key = request.command.key;
+  // The answer needs the view, whose load then overlaps with those of the cache.
+  rule_.prefetch_view(key);
   gate_.follow_sender(responder.get_source(), request.versions);
   // LocalReplica::read_partition() fetches newer metadata before it refuses.
   if (gate_.check_read(key.table_id, key.token, key.token, request.versions)) [[likely]] {

@@ -7,6 +7,7 @@
 #include "cql/access/authorization.h"
 #include "cql/execution/pause_detector.h"
 #include "cql/query_processor.h"
+#include "storage/memory/allocation.h"
 
 namespace widecore::server {
 namespace {
@@ -60,6 +61,8 @@ Task<> CqlConnection::read_frames(const PendingLogin& pending_login) {
                                          is_ready ? kNoDeadline : handshake_deadline)) {
       co_return;
     }
+    // With many connections, each request would miss the CPU cache for one member after another.
+    storage::prefetch_bytes(this, sizeof(*this));
     services_.pause_detector.record_activity();
     const cql::ArrivalInterval arrival = arrivals_.get_arrival(kFrameHeaderSize);
     if (!executor_.can_accept_request()) [[unlikely]] {
@@ -189,6 +192,7 @@ void CqlConnection::open_datagram_channel(int16_t stream) {
 
 // Only lookups are safe to repeat, and need no arrival time. The connection reports any error.
 bool CqlConnection::handle_datagram_request(const FrameHeader& header, Bytes body) {
+  storage::prefetch_bytes(this, sizeof(*this));
   services_.pause_detector.record_activity();
   ByteReader reader(body);
   if (header.opcode != Opcode::execute || header.flags != 0 ||
