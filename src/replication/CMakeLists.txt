@@ -1,2 +1,1 @@
 add_widecore_module(replication widecore_model widecore_storage widecore_rpc widecore_cluster)
-set_source_files_properties(replica/read_handler.cc PROPERTIES COMPILE_OPTIONS -fno-access-control)

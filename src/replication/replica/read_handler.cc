@@ -1,6 +1,4 @@
 #include "replication/replica/read_handler.h"
-#include "base/experiment.h"
-namespace widecore::rpc { extern thread_local bool is_fetch_request; }
 
 #include <absl/strings/escaping.h>
 
@@ -46,7 +44,6 @@ void ReadHandler::handle_read(const rpc::Responder& responder, Bytes payload) {
       !validity) {
     return responder.send_error(validity.error());
   }
-  rpc::is_fetch_request = request.mode == ReadMode::tracked_data;
   const PartitionKey& key = request.command.key;
   // The answer needs the view, whose load then overlaps with those of the cache.
   rule_.prefetch_view(key);
@@ -85,14 +82,9 @@ void ReadHandler::handle_read(const rpc::Responder& responder, Bytes payload) {
 Task<> ReadHandler::respond_to_read(rpc::Responder responder, ReadRequest request,
                                     Task<Result<ReadResult>> read) {
   request.command.key.bytes = request.command.slice.ranges = {};
-  const MonotonicTime start = get_cached_time();
   const Result<ReadResult> result = co_await read;
   if (!result) co_return responder.send_error(result.error());
   send_result(responder, request, *result);
-  if (switch_values[kMiss] != 0 && request.mode == ReadMode::tracked_data) {
-    if (rpc::Connection* connection = responder.peer_->find_connection(responder.connection_id_))
-      connection->expedite_output(start + scale_batching_interval(connection->context_.read_send_interval) * switch_values[kMiss] / 100);
-  }
   // Its read has already waited for an earlier round and for the log.
   if (request.mode == ReadMode::after_sync) responder.expedite_output();
 }

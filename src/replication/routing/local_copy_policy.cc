@@ -1,6 +1,5 @@
 #include "replication/routing/local_copy_policy.h"
 
-#include "base/experiment.h"
 #include <algorithm>
 #include <bit>
 
@@ -34,7 +33,7 @@ uint64_t hash_key(const PartitionKey& key) {
 size_t LocalCopyPolicy::compute_slot_count(double mean_result_bytes) const {
   const size_t copy_bytes = static_cast<size_t>(mean_result_bytes) + kCacheEntryOverheadBytes;
   return std::bit_floor(
-      std::max(memory_bytes_ / ((switch_values[kCopies] ? switch_values[kCopies] : kMemoryPerSlotInCopies) * copy_bytes), kMinSlotCount));
+      std::max(memory_bytes_ / (kMemoryPerSlotInCopies * copy_bytes), kMinSlotCount));
 }
 
 bool LocalCopyPolicy::should_bypass_cache(const PartitionKey& key) {
