@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "rpc/context.h"
+#include "rpc/send_queue_share.h"
 #include "rpc/wire_format.h"
 #include "runtime/socket.h"
 #include "runtime/timer.h"
@@ -61,6 +62,11 @@ class Connection {
   Duration get_idle_time() const;
   size_t get_unsent_bytes() const {
     return held_output_.size() + (is_connected_ ? socket_.get_unsent_bytes() : 0);
+  }
+  // See SendQueueShare::is_full().
+  bool is_send_queue_full(size_t factor = 1) {
+    queue_share_.record_size(get_unsent_bytes());
+    return queue_share_.is_full(factor);
   }
 
   // Returns false if the payload is too large.
@@ -155,6 +161,7 @@ class Connection {
   // share kernel pages of 32 KiB, so each small frame that stays in a socket's queue would pin one.
   bool is_output_held_ = true;
   ByteBuffer held_output_;
+  SendQueueShare queue_share_{context_};
   ByteBuffer deferred_output_;
   Timer deferral_timer_{[this] { release_deferred_frames(); }};
   std::optional<uint64_t> remote_instance_id_;

@@ -11,6 +11,7 @@
 #include "rpc/member_directory.h"
 #include "runtime/clock.h"
 #include "runtime/metrics.h"
+#include "runtime/process.h"
 
 namespace widecore::security {
 class TlsContext;
@@ -85,6 +86,10 @@ struct Context {
   bool bans_all_hosts = false;
   uint16_t min_protocol_version = kMinProtocolVersion;
   uint64_t last_connection_id = 0;
+  // Of all connections, as each last recorded its own. See SendQueueShare.
+  size_t total_unsent_bytes = 0;
+  const size_t max_total_unsent_bytes =
+      get_memory_budget() == 0 ? SIZE_MAX : get_memory_budget() / 4;
   int foreground_peer_count = 0;  // Those that have a connection.
   Duration read_send_interval{};
   std::array<RawHandler, 256> handlers;

@@ -21,8 +21,10 @@ Error Peer::describe_send_failure(SendStatus status) const {
   if (status == SendStatus::unreachable) return connect_error_;
   if (status == SendStatus::congested) {
     return {ErrorCode::overloaded,
-            fmt::format("the send queue to {} exceeds max_unsent_bytes={}",
-                        format_endpoint(endpoint_), context_.options.max_unsent_bytes)};
+            fmt::format("the send queue to {} exceeds max_unsent_bytes={}, or its share of "
+                        "max_total_unsent_bytes={}",
+                        format_endpoint(endpoint_), context_.options.max_unsent_bytes,
+                        context_.max_total_unsent_bytes)};
   }
   return {ErrorCode::invalid_argument,
           fmt::format("an internode message exceeds {} bytes", kMaxPayloadSize)};

@@ -103,7 +103,7 @@ class Peer {
       spawn(SchedulingClass::system, run_outbound_connection());
     }
     active_->send_history_if_changed();
-    if (active_->get_unsent_bytes() < context_.options.max_unsent_bytes) return SendStatus::queued;
+    if (!active_->is_send_queue_full()) return SendStatus::queued;
     context_.congested_sends.increment();
     return SendStatus::congested;
   }

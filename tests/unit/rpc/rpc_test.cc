@@ -311,7 +311,7 @@ TEST_F(RpcTest, BoundsQueueTowardsPausedPeerAndKeepsOrder) {
   EXPECT_EQ(server.notices, queued_numbers);
 }
 
-TEST_F(RpcTest, KnownIssueSendQueuesOfManyPeersExceedTheMemoryOfACore) {
+TEST_F(RpcTest, SendQueuesOfManyPeersShareOneLimit) {
   const TestNode large_server(simulation, 20);
   for (CoreId core = 0; core < large_server.services.size(); ++core) {
     ASSERT_OK(client.call_peer(large_server.get_endpoint(core), BulkEcho{}));
@@ -328,7 +328,33 @@ TEST_F(RpcTest, KnownIssueSendQueuesOfManyPeersExceedTheMemoryOfACore) {
     return byte_count;
   });
   const size_t budget_bytes = client.machine.get_options().memory_bytes_per_core;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_bytes, budget_bytes), "queued_bytes");
+  EXPECT_LE(queued_bytes, budget_bytes / 3);
+}
+
+TEST_F(RpcTest, StalledPeersLeaveAShareOfTheSendQueuesToAHealthyOne) {
+  const TestNode large_server(simulation, 20);
+  ASSERT_OK(client.call_peer(server.get_endpoint(), BulkEcho{}));
+  for (CoreId core = 0; core < large_server.services.size(); ++core) {
+    ASSERT_OK(client.call_peer(large_server.get_endpoint(core), BulkEcho{}));
+  }
+  const Notice notice{1, std::string(64_KiB, 'x')};
+  const Notice small_notice{1, std::string(4_KiB, 'x')};
+  const auto fill_healthy_queue = [&] {
+    int count = 0;
+    while (client.services[0]->send_message(server.get_endpoint(), notice)) ++count;
+    return count;
+  };
+  const int count_beside_full_queues = simulation.run_task(client.machine, [&] {
+    for (size_t index = 0; index < 1024 * large_server.services.size(); ++index) {
+      const CoreId core = index % large_server.services.size();
+      std::ignore = client.services[0]->send_message(large_server.get_endpoint(core), small_notice);
+    }
+    return fill_healthy_queue();
+  });
+  EXPECT_GE(count_beside_full_queues, 4);
+  EXPECT_LT(count_beside_full_queues, 64);
+  simulation.run_for(1s);  // The queues drain.
+  EXPECT_EQ(simulation.run_task(client.machine, fill_healthy_queue), 64);
 }
 
 TEST_F(RpcTest, SendsNoFramesToSilentPeerUntilItAnswers) {
