@@ -278,9 +278,9 @@ void MultiReadCoordinator::Round::handle_late_part(Part& part) {
   if (indexes.empty()) return;
   ReplicaSelector& selector = coordinator_.selector_;
   const RoundProgress progress{RequestKind::forwarded_read, part.start_time, read_.options.deadline,
-                               selector.is_silent(part.replica, now)};
+                               selector.is_silent(part.replica, now) ? &part.replica : nullptr};
   if (selector.should_hedge(progress, {.replica = &part.replica}, now)) {
-    if (selector.try_spend_hedge(progress)) {
+    if (selector.try_spend_hedge(progress, now)) {
       coordinator_.metrics_.hedges.increment();
       return route_keys(std::move(indexes));
     }

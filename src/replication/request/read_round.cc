@@ -264,7 +264,7 @@ void ReadRound::abandon_silent_replicas(MonotonicTime now) {
 }
 
 bool ReadRound::try_spend_hedge(MonotonicTime now) {
-  if (factory_.selector_.try_spend_hedge(get_progress(now))) {
+  if (factory_.selector_.try_spend_hedge(get_progress(now), now)) {
     factory_.metrics_.hedges.increment();
     return true;
   }
@@ -286,11 +286,12 @@ void ReadRound::ping_awaited_replicas() {
 }
 
 RoundProgress ReadRound::get_progress(MonotonicTime now) const {
-  const bool awaits_silent_replica = std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+  const auto silent = std::ranges::find_if(attempts_, [&](const Attempt& attempt) {
     return attempt.state == State::in_flight &&
            factory_.selector_.is_silent(*attempt.target->replica, now);
   });
-  return {settings_.kind, start_time_, settings_.deadline, awaits_silent_replica};
+  return {settings_.kind, start_time_, settings_.deadline,
+          silent == attempts_.end() ? nullptr : silent->target->replica};
 }
 
 // This node may be the only one that still has a write which an unverified replica acknowledged.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kMaxResponsiveSilence = 10ms;
 constexpr Duration kMinBudgetRetryInterval = 1ms;
+// Another silent node gets the exemption from the budget after it has not been used for this long.
+constexpr Duration kExemptionDuration = 100ms;
 // The answer of a replica that is far behind causes a read repair, which writes the whole partition
 // to all replicas. At the rate of ordinary hedges, those writes overload the cluster.
 constexpr Duration kFarBehindHedgeDelay = 50ms;
@@ -172,7 +174,7 @@ Duration ReplicaSelector::get_hedge_delay(RequestKind kind, const PlannedReplica
 // A hedge is useful once the round has waited as long as the spare replica is expected to take.
 bool ReplicaSelector::should_hedge(const RoundProgress& round, const PlannedReplica& spare,
                                    MonotonicTime now) const {
-  if (!is_adaptive(round.kind) || round.awaits_silent_replica) return true;
+  if (!is_adaptive(round.kind) || round.silent_replica != nullptr) return true;
   const Duration max_wait = get_max_hedge_delay(round.deadline - round.start_time);
   Duration spare_latency = get_min_hedge_delay(round.kind, now);
   if (round.kind != RequestKind::check) {
@@ -182,8 +184,19 @@ bool ReplicaSelector::should_hedge(const RoundProgress& round, const PlannedRepl
   return now - round.start_time >= std::min(spare_latency, max_wait);
 }
 
-bool ReplicaSelector::try_spend_hedge(const RoundProgress& round) {
-  if (!is_adaptive(round.kind) || round.awaits_silent_replica) return true;
+bool ReplicaSelector::try_claim_exemption(const Replica& silent_replica, MonotonicTime now) {
+  if (silent_replica.is_local()) return true;
+  const SocketAddress& address = silent_replica.peer->get_endpoint().address;
+  if (now < exemption_end_time_ && address != exempt_address_) return false;
+  exempt_address_ = address;
+  exemption_end_time_ = now + kExemptionDuration;
+  return true;
+}
+
+bool ReplicaSelector::try_spend_hedge(const RoundProgress& round, MonotonicTime now) {
+  if (!is_adaptive(round.kind)) return true;
+  if (round.silent_replica != nullptr && try_claim_exemption(*round.silent_replica, now))
+    return true;
   if (hedge_budget_ < 1) return false;
   hedge_budget_ -= 1;
   return true;

@@ -22,8 +22,8 @@ struct RoundProgress {
   RequestKind kind = RequestKind::read;
   MonotonicTime start_time;
   MonotonicTime deadline;
-  // ReplicaSelector::is_silent() holds for a replica with a request in flight.
-  bool awaits_silent_replica = false;
+  // Null, or a replica with a request in flight for which ReplicaSelector::is_silent() holds.
+  const Replica* silent_replica = nullptr;
 };
 
 // Decides which replicas of a plan are asked and when, from the responses that this core has
@@ -55,7 +55,7 @@ class ReplicaSelector {
   // Whether a read that has no spare replica should depend on `replica`.
   static bool is_responsive(const Replica& replica, MonotonicTime now);
   // Whether `replica` has not answered a ping for much longer than a check takes. This
-  // core is silent while its disk is slow. Hedges around a silent replica need no budget.
+  // core is silent while its disk is slow.
   bool is_silent(const Replica& replica, MonotonicTime now) const;
 
   // Hedging.
@@ -68,8 +68,9 @@ class ReplicaSelector {
   // If false, the round considers `spare` again after another hedge delay.
   bool should_hedge(const RoundProgress& round, const PlannedReplica& spare,
                     MonotonicTime now) const;
-  // If false, the round tries again after get_budget_retry_interval().
-  bool try_spend_hedge(const RoundProgress& round);
+  // If false, the round tries again after get_budget_retry_interval(). Hedges around one silent
+  // node need no budget. On a saturated network all nodes are silent at times.
+  bool try_spend_hedge(const RoundProgress& round, MonotonicTime now);
   // `previous_interval` is zero for the first retry of a round.
   static Duration get_budget_retry_interval(Duration previous_interval);
   // The time after which a tracked read considers giving up its data replica.
@@ -104,6 +105,7 @@ class ReplicaSelector {
   Duration get_min_hedge_delay(RequestKind kind, MonotonicTime now) const;
   // The longest time that a responsive replica takes for a ping or a cache hit.
   Duration get_max_prompt_latency(MonotonicTime now) const;
+  bool try_claim_exemption(const Replica& silent_replica, MonotonicTime now);
   // Returns whether a miss may leave `replica`, which is slow, for a replica with a cold cache.
   bool try_spend_moved_read(Replica& replica, MonotonicTime now);
 
@@ -116,6 +118,9 @@ class ReplicaSelector {
   // raise them.
   LatencyTracker answer_latencies_[std::to_underlying(RequestKind::forwarded_read) + 1];
   double hedge_budget_ = kMaxHedgeBurst;
+  // The remote node whose hedges need no budget, until `exemption_end_time_`.
+  SocketAddress exempt_address_;
+  MonotonicTime exemption_end_time_;
   MonotonicTime moved_read_refill_time_;  // When the budget of moved reads is full again.
   MonotonicTime expedited_round_refill_time_;
 };
