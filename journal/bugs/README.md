@@ -318,7 +318,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
 - [Peers ignored their cached copies while a restarted node loaded its cache](overload/peers-bypass-their-copies-after-a-restart.md)
 - [A node crashed after it closed a client's connection](overload/sample-of-closed-socket.md)
-- [A saturated network collapses throughput, and multiplies hedges (open)](overload/saturated-network.md)
+- [A saturated network collapses throughput, and multiplies hedges](overload/saturated-network.md)
 - [Shedding never ends for a saturating closed loop](overload/shedding-never-ends.md)
 - [A bulk load is shed if there are no lookups](overload/bulk-load-without-lookups-is-shed.md)
 - [Slow readers delayed small writes of other clients](overload/slow-readers-block-writes.md)

@@ -13,7 +13,6 @@ constexpr size_t kMaxRequestCount = 32767;
 constexpr Duration kMaxSilenceForDatagrams = 100ms;
 constexpr Duration kSendInterval = 300us;
 constexpr size_t kMaxResponseSize = 256_MiB;
-constexpr size_t kMaxPayloadSize = 80;
 constexpr Duration kClockRefreshInterval = 5min;
 
 // `body` has passed split_frame_body().
@@ -69,7 +68,9 @@ Task<Result<>> Connection::perform_handshake(const protocol::Credentials& creden
        .accepts_hot_key_hint = true,
        .accepts_drain_notice = true,
        .driver_name = "widecore"});
+  const MonotonicTime send_time = get_monotonic_time();
   CO_ASSIGN_OR_RETURN(Response response, co_await call(frame, deadline));
+  handshake_latency_ = get_monotonic_time() - send_time;
   if (response.opcode == protocol::Opcode::authenticate && !credentials.username.empty()) {
     frame.clear();
     protocol::append_auth_response_frame(frame, 0, credentials);
@@ -124,27 +125,40 @@ void Connection::close_if_drained() {
   if (is_draining_ && awaited_count_ == 0) close();
 }
 
-void Connection::send_request(Bytes frame, PendingRequest& request,
-                              std::optional<RequestClass> request_class) {
+bool Connection::start_request(PendingRequest& request, std::optional<RequestClass> request_class) {
   if (is_draining_) {
-    return request.complete(
+    request.complete(
         make_error(ErrorCode::not_ready, "{} is draining", format_socket_address(address_)));
+    return false;
   }
-  if (!is_open()) return request.complete(std::unexpected(socket_.get_error()));
+  if (!is_open()) {
+    request.complete(std::unexpected(socket_.get_error()));
+    return false;
+  }
   if (in_flight_count_ >= kMaxRequestCount) {
-    return request.complete(make_error(ErrorCode::overloaded, "{} requests are in flight to {}",
-                                       kMaxRequestCount, format_socket_address(address_)));
+    request.complete(make_error(ErrorCode::overloaded, "{} requests are in flight to {}",
+                                kMaxRequestCount, format_socket_address(address_)));
+    return false;
   }
   LatencyTracker* latency = request_class ? &score_->get_latency(*request_class) : nullptr;
   // The cached time omits the application's computation in the calling task.
   const MonotonicTime now = get_monotonic_time();
   if (latency != nullptr) latency->record_request(now);
+  if (request.kind_) score_->get_throttle().record_request(*request.kind_);
   request.connection_ = this;
-  request.stream_ = allocate_stream({true, &request, latency, now});
+  request.stream_ = allocate_stream({true, &request, latency, now, request.kind_});
   ++awaited_count_;
-  const bool may_be_datagram = request_class == RequestClass::partition_read &&
+  if (channel_) channel_->record_request(now);
+  return true;
+}
+
+void Connection::send_request(Bytes frame, PendingRequest& request,
+                              std::optional<RequestClass> request_class) {
+  if (!start_request(request, request_class)) return;
+  const MonotonicTime now = streams_[request.stream_].send_time;
+  const bool may_be_datagram = channel_ && request_class == RequestClass::partition_read &&
                                get_silence_duration(now) < kMaxSilenceForDatagrams;
-  if (!channel_ || !channel_->try_send_request(frame, request.stream_, may_be_datagram, now)) {
+  if (!may_be_datagram || !channel_->try_send_lookup(frame, request.stream_, now)) {
     protocol::append_frame_copy(socket_.get_output(), request.stream_, frame);
   }
 }
@@ -192,20 +206,21 @@ void Connection::send_write(Bytes frame, bool is_idempotent,
                          server_clock_->convert_time(*first_attempt_time));
   }
   if (payload.empty()) return send_request(frame, request, RequestClass::other);
+  if (!start_request(request, RequestClass::other)) return;
   protocol::FrameHeader header = protocol::decode_frame_header(frame);
   header.flags |= protocol::kCustomPayloadFlag;
-  ByteBuffer extended_frame;
-  extended_frame.reserve(frame.size() + kMaxPayloadSize);
-  protocol::append_frame_header(extended_frame, header);
-  protocol::append_short(extended_frame, payload.size());
+  header.stream = request.stream_;
+  ByteBuffer& output = socket_.get_output();
+  const size_t frame_offset = output.size();
+  protocol::append_frame_header(output, header);
+  protocol::append_short(output, payload.size());
   for (const auto& [key, value] : payload) {
-    protocol::append_string(extended_frame, key);
-    protocol::append_int(extended_frame, sizeof(value));
-    append_big_endian(extended_frame, value);
+    protocol::append_string(output, key);
+    protocol::append_int(output, sizeof(value));
+    append_big_endian(output, value);
   }
-  extended_frame.append(frame.substr(protocol::kFrameHeaderSize));
-  protocol::finish_frame(extended_frame, 0);
-  send_request(extended_frame, request, RequestClass::other);
+  output.append(frame.substr(protocol::kFrameHeaderSize));
+  protocol::finish_frame(output, frame_offset);
 }
 
 Task<Result<Response>> Connection::call(Bytes frame, MonotonicTime deadline) {
@@ -216,6 +231,22 @@ Task<Result<Response>> Connection::call(Bytes frame, MonotonicTime deadline) {
   co_await completion.wait_until(deadline);
   if (auto outcome = request.take_outcome()) co_return std::move(*outcome);
   co_return make_error(ErrorCode::timeout, "no response from {}", format_socket_address(address));
+}
+
+void Connection::record_outcome(const Stream& stream, const Error* error) {
+  const MonotonicTime now = get_cached_time();
+  if (stream.latency != nullptr && error != nullptr) {
+    stream.latency->record_failure(now);
+  } else if (stream.latency != nullptr) {
+    stream.latency->record_response(stream.send_time, now);
+  }
+  if (!stream.kind) return;
+  auto outcome = CoreThrottle::Outcome::result;
+  if (error != nullptr && error->code != ErrorCode::timeout) {
+    outcome = error->message == protocol::kCoreOverloadedMessage ? CoreThrottle::Outcome::shed
+                                                                 : CoreThrottle::Outcome::failure;
+  }
+  score_->get_throttle().record_outcome(*stream.kind, outcome, stream.send_time, now);
 }
 
 Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes body) {
@@ -235,11 +266,9 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
   }
   const Stream stream = std::exchange(streams_[index], {});
   PendingRequest* request = stream.request;
-  if (stream.latency != nullptr && header.opcode == protocol::Opcode::error) {
-    stream.latency->record_failure(get_cached_time());
-  } else if (stream.latency != nullptr) {
-    stream.latency->record_response(stream.send_time, get_cached_time());
-  }
+  std::optional<Error> error;
+  if (header.opcode == protocol::Opcode::error) error = protocol::decode_error(parts.message);
+  record_outcome(stream, error ? &*error : nullptr);
   free_streams_.push_back(header.stream);
   --in_flight_count_;
   if (channel_) channel_->forget_request(header.stream);
@@ -248,16 +277,15 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
     if (header.opcode == protocol::kOpenChannelOpcode) return channel_->handle_grant(parts.message);
     return std::unexpected(protocol::decode_error(parts.message));
   }
-  if (header.opcode == protocol::Opcode::error && schema_change_count_ != nullptr) {
+  if (error && schema_change_count_ != nullptr) {
     if (const auto count = protocol::find_schema_change_count(parts.message))
       *schema_change_count_ = *count;
   }
   if (request == nullptr) return {};
   --awaited_count_;
-  if (header.opcode == protocol::Opcode::error) {
-    Error error = protocol::decode_error(parts.message);
-    if (error.code == ErrorCode::overloaded) score_->record_overload(get_cached_time());
-    request->complete(std::unexpected(std::move(error)));
+  if (error) {
+    if (error->code == ErrorCode::overloaded) score_->record_overload(get_cached_time());
+    request->complete(std::unexpected(std::move(*error)));
   } else {
     const auto has_hint = [&](std::string_view key) {
       return !parts.custom_payload.empty() &&
@@ -312,7 +340,7 @@ Task<> Connection::receive_responses(std::shared_ptr<Connection> connection) {
     }
   }
   for (Stream& stream : connection->streams_) {
-    if (stream.latency != nullptr) stream.latency->record_failure(get_cached_time());
+    connection->record_outcome(stream, &failure.error());
     if (PendingRequest* request = std::exchange(stream, {}).request) request->complete(failure);
   }
 }

@@ -27,8 +27,10 @@ class Connection;
 // One request on one connection. Destroying it abandons the request.
 class PendingRequest {
  public:
-  // `completion` is set when the request ends. Several requests may share it.
-  explicit PendingRequest(Event& completion) : completion_(completion) {}
+  // `completion` is set when the request ends. Several requests may share it. A request with a
+  // `kind` counts against the limits of its core, also after it is abandoned.
+  explicit PendingRequest(Event& completion, std::optional<RequestKind> kind = std::nullopt)
+      : completion_(completion), kind_(kind) {}
   PendingRequest(const PendingRequest&) = delete;
   ~PendingRequest();
 
@@ -42,6 +44,7 @@ class PendingRequest {
   void complete(Result<Response> outcome);
 
   Event& completion_;
+  const std::optional<RequestKind> kind_;
   Connection* connection_ = nullptr;
   int16_t stream_ = 0;
   std::optional<Result<Response>> outcome_;
@@ -71,6 +74,7 @@ class Connection final : private DatagramChannel::Owner {
   void share_score(std::shared_ptr<CoreScore> score) {
     score_ = std::move(score);
     score_->record_connection(get_cached_time());
+    score_->get_throttle().record_round_trip(handshake_latency_);
   }
   // Call at most once. All connections of a session share `count`, so a change costs one refusal.
   void share_schema_change_count(std::shared_ptr<uint64_t> count) {
@@ -113,6 +117,7 @@ class Connection final : private DatagramChannel::Owner {
     PendingRequest* request = nullptr;  // Null if abandoned.
     LatencyTracker* latency = nullptr;
     MonotonicTime send_time;
+    std::optional<RequestKind> kind{};
   };
 
   static Task<> receive_responses(std::shared_ptr<Connection> connection);
@@ -120,6 +125,10 @@ class Connection final : private DatagramChannel::Owner {
                                    MonotonicTime deadline);
   // Also reads the server's clock.
   Task<Result<protocol::SupportedOptions>> fetch_options(MonotonicTime deadline);
+  // Gives `request` a stream id, or completes it with an error and returns false.
+  bool start_request(PendingRequest& request, std::optional<RequestClass> request_class);
+  // `error` is null for a result.
+  void record_outcome(const Stream& stream, const Error* error);
   Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body);
   void close_if_drained();
   // Requires a free stream id.
@@ -132,6 +141,7 @@ class Connection final : private DatagramChannel::Owner {
   const SocketAddress address_;
   protocol::ShardingInfo sharding_;
   std::optional<uint64_t> cluster_id_;
+  Duration handshake_latency_ = Duration::max();  // Of one request, which bypasses admission.
   std::optional<ServerClock> server_clock_;
   // The last one that a server has reported. Null if this connection's server reports none.
   std::shared_ptr<uint64_t> schema_change_count_;

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "client/throttle.h"
 #include "model/read_ramp.h"
 #include "runtime/scheduling/latency_tracker.h"
 
@@ -14,6 +15,10 @@ enum class RequestClass : uint8_t { partition_read, other };
 // journal/design/replica-score.md.
 class CoreScore {
  public:
+  explicit CoreScore(PathThrottles paths = create_path_throttles(std::make_shared<PathThrottle>()))
+      : throttle_(std::move(paths)) {}
+
+  CoreThrottle& get_throttle() { return throttle_; }
   LatencyTracker& get_latency(RequestClass request_class) {
     return latencies_[std::to_underlying(request_class)];
   }
@@ -63,6 +68,7 @@ class CoreScore {
 
   LatencyTracker latencies_[2];
   ReadRamp ramp_;
+  CoreThrottle throttle_;
   int connection_count_ = 0;
   std::optional<MonotonicTime> disconnection_time_;
   MonotonicTime behind_end_;

@@ -72,12 +72,13 @@ DatagramChannel::~DatagramChannel() {
   if (--shared_->channel_count == 0) shared_->socket->close();
 }
 
-bool DatagramChannel::try_send_request(Bytes frame, int16_t stream, bool is_lookup,
-                                       MonotonicTime now) {
+void DatagramChannel::record_request(MonotonicTime now) {
   const Duration gap = std::min(now - std::exchange(last_request_time_, now), kMaxRequestGap);
   mean_request_gap_ += (gap - mean_request_gap_) / 16;
-  if (!is_lookup || frame.size() > protocol::kMaxDatagramRequestSize ||
-      mean_request_gap_ < kMinMeanRequestGap) {
+}
+
+bool DatagramChannel::try_send_lookup(Bytes frame, int16_t stream, MonotonicTime now) {
+  if (frame.size() > protocol::kMaxDatagramRequestSize || mean_request_gap_ < kMinMeanRequestGap) {
     return false;
   }
   if (state_ != State::ready || next_sequence_ == protocol::kMaxDatagramSequence) [[unlikely]] {

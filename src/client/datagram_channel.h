@@ -61,8 +61,10 @@ class DatagramChannel {
   DatagramChannel& operator=(const DatagramChannel&) = delete;
   ~DatagramChannel();
 
-  // Call for every request of the connection. Returns false if the caller must send it there.
-  bool try_send_request(Bytes frame, int16_t stream, bool is_lookup, MonotonicTime now);
+  // Call for every request of the connection.
+  void record_request(MonotonicTime now);
+  // Returns false if the caller must send the lookup on the connection.
+  bool try_send_lookup(Bytes frame, int16_t stream, MonotonicTime now);
   // Call for every response that arrives on the connection.
   void forget_request(int16_t stream);
   // Errors: protocol_error: the connection must be closed.

@@ -94,7 +94,9 @@ bool NodePool::add_connection(const std::shared_ptr<Connection>& connection) {
   const auto free_slot = std::ranges::find_if_not(core_slots, is_open);
   if (free_slot == core_slots.end()) return false;
   *free_slot = connection;
-  while (scores_.size() <= sharding_.shard) scores_.push_back(std::make_shared<CoreScore>());
+  while (scores_.size() <= sharding_.shard) {
+    scores_.push_back(std::make_shared<CoreScore>(throttles_));
+  }
   connection->share_score(scores_[sharding_.shard]);
   return true;
 }

@@ -173,7 +173,8 @@ Task<Result<>> Router::refresh_topology() {
     pools_[node] =
         old_pools.contains(address)
             ? old_pools[address]
-            : std::make_shared<NodePool>(address, options_.connections_per_core, connector_);
+            : std::make_shared<NodePool>(address, options_.connections_per_core, connector_,
+                                         create_path_throttles(query_throttle_));
   }
   co_return {};
 }
@@ -325,10 +326,13 @@ bool Router::is_slow(const Route& route, const Connection& connection,
     const LatencyTracker& tracker = spare_score.get_latency(request_class);
     Duration latency = tracker.estimate_cold_latency(now);
     // In a large cluster, most cores have no recent sample. They are not faster than the others.
-    if (tracker.get_tail_latency(now) == Duration())
-      latency = std::max(latency, LatencyTracker::kColdFactor * session_latency);
+    // When all cores become slow, the last latency shows that many samples before the tail does.
+    const bool has_sample = tracker.get_tail_latency(now) != Duration();
+    latency = std::max(latency, LatencyTracker::kColdFactor *
+                                    (has_sample ? tracker.get_last_latency() : session_latency));
     // Rejections are prompt and record no latency, so an overloaded core would seem the fastest.
-    if (spare_score.is_overloaded(now)) {
+    if (spare_score.is_overloaded(now) ||
+        spare_score.get_throttle().is_active(RequestKind::lookup, now)) {
       const Duration tail = score.get_latency(request_class).get_tail_latency(now);
       latency = std::max(latency, LatencyTracker::kColdFactor * tail);
     }

@@ -65,6 +65,8 @@ class Session {
     Token token = 0;
     Route route;
     MonotonicTime deadline;
+    Duration timeout{};
+    std::optional<RequestKind> kind{};  // Absent if no limit applies.
     bool is_idempotent = false;
     bool may_write = true;
     std::optional<MonotonicTime> first_attempt_time{};
@@ -84,12 +86,15 @@ class Session {
                                               const RequestOptions& options);
   int64_t get_timestamp(const RequestOptions& options);
   void select_route(Request& request);
+  // Returns nothing if `request` may be sent, or else the time at which to report its rejection.
+  std::optional<MonotonicTime> check_admission(const Request& request);
   Task<Result<Response>> send_request(Request& request);
   Task<Result<ResultSet>> fetch_result(Request request);
 
   const SessionOptions options_;
   Router router_;
   WriteClock write_clock_;
+  size_t call_count_ = 0;  // Of fetch_result(), unfinished.
 };
 
 }  // namespace widecore::client

@@ -37,6 +37,9 @@ struct SessionOptions {
   // slower than that replica; a write waits four times as long. Nothing disables hedging and the
   // avoidance of slow cores.
   std::optional<Duration> min_hedge_delay = 1ms;
+  // While a core or the path to a node is overloaded, the excess of prepared statements fails with
+  // `overloaded` and is not sent. If false, the excess waits in queues, as with a stock driver.
+  bool limits_concurrency = true;
 };
 
 struct RequestOptions {

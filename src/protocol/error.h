@@ -13,6 +13,8 @@ namespace widecore::protocol {
 
 // The code that this server announces for its rate-limit error.
 constexpr int32_t kRateLimitErrorCode = 0xF000;
+// The message of `overloaded` from a core that has no CPU time for the request.
+constexpr std::string_view kCoreOverloadedMessage = "the core is overloaded";
 
 enum class OperationKind : uint8_t {
   read,

@@ -104,7 +104,7 @@ TEST_F(ViralKeyCapacityTest, KeyPastItsCapacityMakesOtherReadsLate) {
 
 class CpuCapacityTest : public CapacityTest {
  protected:
-  CpuCapacityTest() : CapacityTest(20us) {}
+  CpuCapacityTest() : CapacityTest(20us) { options.limits_concurrency = false; }
 };
 
 TEST_F(CpuCapacityTest, ReadsThatAreServedUnderOverloadAreLate) {

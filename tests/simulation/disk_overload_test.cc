@@ -18,6 +18,7 @@ class DiskOverloadTest : public LookupFixture, public testing::WithParamInterfac
     if (!GetParam()) return;
     options.prefers_one_replica = false;
     options.min_hedge_delay.reset();
+    options.limits_concurrency = false;
   }
 
   // Raises the load, and gives the nodes one device, which is then 75% busy.

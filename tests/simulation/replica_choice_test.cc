@@ -100,6 +100,7 @@ class StockRoutingTest : public ReplicaChoiceTest {
   explicit StockRoutingTest(uint64_t seed = 1) : ReplicaChoiceTest(1us, seed) {
     options.prefers_one_replica = false;
     options.min_hedge_delay.reset();
+    options.limits_concurrency = false;
   }
 };
 

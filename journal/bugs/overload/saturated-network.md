@@ -1,7 +1,7 @@
 # A saturated network collapses throughput, and multiplies hedges
 
-**Found by** the [run on 1,280 cores](../../measurements/where-the-time-goes.md). No result was wrong. **These bugs are open.** This entry has their causes, and the
-numbers of prototypes that were not merged. Only a client's limit on requests in flight restored throughput. Changes to the hedges reduced traffic and memory, but served no request.
+**Found by** the [run on 1,280 cores](../../measurements/where-the-time-goes.md). No result was wrong. This entry has the causes, the
+numbers of the first prototypes, and the [fixes](#fixes). Only a client's limit on requests in flight restored throughput. Changes to the hedges reduced traffic and memory, but served no request.
 
 The server has since learnt to [shed the lookups of congested connections](../../design/lookup-throttle.md), which ends the collapse for any driver.
 
@@ -87,21 +87,31 @@ With the limit, no request timed out in these periods. The others were rejected 
 - **The three changes to the exemption showed no cost,** in 51 simulation tests of replica choice, multi-partition reads, disk overload and client availability. So those tests do not show what the exemption gains.
   A frozen node at a rate that empties the budget was not measured.
 
-## What to build next
+## Fixes
 
-1. A client limit for each node, not for the session, and a test of it with many sessions. At two requests a second for each core, a session has few samples and little in flight, so the minimum of the limit may already be too much.
-   Stock drivers would gain nothing. They need a server that sheds load by the delay of its sends, which was not tried.
-2. The exemption for one node. The responsive spare is not enough: its hedges still exceed the budget.
-3. One limit for all send queues of a core, and a limit for the calls of peers that follows `memory_per_core`. Export both sums first, since their share on machines is unknown.
+| Bug | Fix | Test |
+|---|---|---|
+| Throughput collapses | The [client's limit](../../design/client-limit.md), and the server's throttle | `*ShortageTest.ThroughputHolds*` |
+| A reduction of the bandwidth fails a feasible rate | The client assumes that no spare is faster than its last response | `NetworkShortageTest.BandwidthReductionFailsNoRequestOfAFeasibleRate` |
+| Hedges exceed their budget | The exemption for one node, as in the prototype | `UnlimitedMultiReadShortageTest.HedgesStayWithinTheirBudget` |
+| The send queues have no common limit | `SendQueueShare` | `RpcTest.SendQueuesOfManyPeersShareOneLimit` |
 
-**Tests.** These are expected failures:
+**The failures at a feasible rate came from the client's hedges.** A tail latency rises by half with each sample, so after a reduction the spares seemed fast for 17 samples. A moved read sends
+its result twice. These are the reductions of 200 in which a request failed, at 400 lookups/s:
 
-| Test | Target is met with |
-|---|---|
-| `NetworkShortageTest.KnownIssueThroughputCollapses` | The client limit, whose early rejections fail the test's control period |
-| `NetworkShortageTest.KnownIssueBandwidthReductionFailsAFeasibleRate` | Not tried with the prototypes |
-| `MultiReadShortageTest.KnownIssueHedgesExceedTheirBudget` | One node, no exemption, or the client limit |
-| `RpcTest.KnownIssueSendQueuesOfManyPeersExceedTheMemoryOfACore` | No prototype. No test shows the excess of resident memory itself |
+| A spare's latency is at least | Without the client's limit | With a limit from a quarter of the timeout on |
+|---|---|---|
+| Its tail, as before | 14 | 96 |
+| The session's typical latency | 8 | 82 |
+| That of the slower spare | 1 | 25 |
+| **Its last latency** | **0** | 5, and 0 from half of the timeout on |
+| No hedging | 0 | 2 |
+
+**Send queues.** A plain sum would let one frozen node of 32 cores stop the healthy links. So a queue may grow until it equals the unused rest of the total, which leaves a healthy link as much as each stalled one has.
+Each connection records its size when it sends, receives or checks its liveness, so the sum needs no callback from the sockets.
+
+**Not fixed.** A part of an `IN` query still cannot tell that it has expired: that needs the one-way delay, or comparable clocks. The calls of peers may still reserve a constant 32 MiB on each core.
+Neither the exemption for one node nor the limit of the queues has run on 160 nodes, so the excess of resident memory there is not shown to be gone.
 
 **400 lookups/s are not a safe control.** The first test once asserted that none fails at that rate, and unrelated commits broke it. These are the seeds of 40 in which a request failed within 2 s of the reduction of the bandwidth:
 

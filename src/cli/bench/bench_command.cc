@@ -309,8 +309,9 @@ void add_client_options(CLI::App& command, BenchOptions& options) {
         session.spreads_hot_keys = false;
         session.uses_datagrams = false;
         session.min_hedge_delay.reset();
+        session.limits_concurrency = false;
       },
-      "Send to a random replica over TCP and never hedge, as stock drivers do");
+      "Send to a random replica over TCP, and never hedge or shed, as stock drivers do");
   command.add_flag_callback(
       "--no-datagrams", [&session] { session.uses_datagrams = false; }, "Send lookups over TCP");
   command.add_flag_callback(

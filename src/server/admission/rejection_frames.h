@@ -11,8 +11,9 @@ class RejectionFrames {
  public:
   RejectionFrames() {
     using enum protocol::OperationKind;
-    protocol::append_error_frame(overloaded_frame_, 0,
-                                 {ErrorCode::overloaded, "the core is overloaded"}, {});
+    protocol::append_error_frame(
+        overloaded_frame_, 0,
+        {ErrorCode::overloaded, std::string(protocol::kCoreOverloadedMessage)}, {});
     protocol::append_error_frame(congestion_frame_, 0,
                                  {ErrorCode::overloaded, "the network is congested"}, {});
     const Error error{ErrorCode::rate_limited, "the partition overloads its core"};

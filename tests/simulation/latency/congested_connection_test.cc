@@ -151,6 +151,7 @@ class CongestedConnectionTest : public testing::Test {
     options.connections_per_core = connections_per_core;
     options.prefers_one_replica = options.spreads_hot_keys = options.uses_datagrams = false;
     options.min_hedge_delay.reset();
+    options.limits_concurrency = false;
     return options;
   }
 

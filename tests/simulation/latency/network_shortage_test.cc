@@ -1,7 +1,5 @@
-// Known issues of open-loop load that exceeds the nodes' bandwidth. The rates are low to keep the
-// tests cheap. See journal/bugs/overload/saturated-network.md.
-#include <gtest/gtest-spi.h>
-
+// Load that exceeds the nodes' bandwidth, and delays that the client must not take for it. The
+// rates are low to keep the tests cheap. See journal/design/client-limit.md.
 #include "client/lookup.h"
 #include "replication/replication_options.h"
 #include "simulation/framework/simulated_cluster.h"
@@ -17,6 +15,7 @@ constexpr Duration kClientTimeout = 500ms;
 struct Counts {
   int success_count = 0;
   int failure_count = 0;
+  int rejection_count = 0;  // The failures with `overloaded`.
   double hedge_count = 0;
   double frame_count = 0;
 };
@@ -44,6 +43,18 @@ class NetworkShortageFixture : public testing::Test {
       simulation_.set_send_bandwidth(cluster_.get_machine(node), bytes_per_second);
     }
   }
+  Counts run_closed_loop(int concurrency, Duration duration) {
+    for (int index = 0; index < concurrency; ++index) {
+      cluster_.get_client_machine().spawn_task(
+          [this, duration] { return repeat_requests(duration); });
+    }
+    return run_period(1, duration);
+  }
+  void send_burst(int request_count) {
+    for (int index = 0; index < request_count; ++index) {
+      cluster_.get_client_machine().spawn_task([this] { return send_request(); });
+    }
+  }
 
   // A request counts in the period in which it ends.
   Counts run_period(double requests_per_second, Duration duration) {
@@ -54,34 +65,67 @@ class NetworkShortageFixture : public testing::Test {
     simulation_.run_for(duration);
     counts_.hedge_count += sum_metric(kHedges);
     counts_.frame_count += sum_metric(kFrames);
-    fmt::print("{} requests/s for {} ms: {} succeeded, {} failed; {} hedges, {} frames\n",
-               requests_per_second, duration / 1ms, counts_.success_count, counts_.failure_count,
-               counts_.hedge_count, counts_.frame_count);
+    fmt::print(
+        "{} requests/s for {} ms: {} succeeded, {} failed, {} rejected; {} hedges, {} frames\n",
+        requests_per_second, duration / 1ms, counts_.success_count, counts_.failure_count,
+        counts_.rejection_count, counts_.hedge_count, counts_.frame_count);
     return counts_;
   }
 
+  Counts pause_nodes(size_t node_count, Duration duration) {
+    counts_ = {};
+    for (size_t node = 0; node < node_count; ++node) cluster_.get_machine(node).pause_process();
+    simulation_.run_for(duration);
+    for (size_t node = 0; node < node_count; ++node) cluster_.get_machine(node).resume_process();
+    simulation_.run_for(100ms);
+    return counts_;
+  }
+  void delay_responses(Duration delay) {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      simulation_.set_link_delay(cluster_.get_machine(node), cluster_.get_client_machine(), delay);
+    }
+  }
+
+  // Set these in a constructor.
+  client::SessionOptions session_options;
+  size_t session_count = 1;
+  bool sends_writes = false;
+
  private:
   Task<Result<>> load_table() {
-    const client::SessionOptions options{.hosts = cluster_.list_hosts()};
-    CO_ASSIGN_OR_RETURN(auto connected, co_await client::Session::connect(options));
-    session_ = connected.release();
-    CO_RETURN_IF_ERROR(co_await session_->execute_query(
+    session_options.hosts = cluster_.list_hosts();
+    while (sessions_.size() < session_count) {
+      CO_ASSIGN_OR_RETURN(auto connected, co_await client::Session::connect(session_options));
+      sessions_.push_back(connected.release());
+    }
+    client::Session& session = *sessions_[0];
+    CO_RETURN_IF_ERROR(co_await session.execute_query(
         "CREATE KEYSPACE test WITH replication = {'class': 'SimpleStrategy', "
         "'replication_factor': 3}"));
-    CO_RETURN_IF_ERROR(co_await session_->execute_query(
+    CO_RETURN_IF_ERROR(co_await session.execute_query(
         "CREATE TABLE test.users (id bigint PRIMARY KEY, profile blob)"));
-    CO_ASSIGN_OR_RETURN(
-        const client::PreparedStatement insert,
-        co_await session_->prepare_statement("INSERT INTO test.users (id, profile) VALUES (?, ?)"));
-    const std::string profile(kProfileBytes, 'x');
+    CO_ASSIGN_OR_RETURN(insert_, co_await session.prepare_statement(
+                                     "INSERT INTO test.users (id, profile) VALUES (?, ?)"));
     for (int64_t id = 0; id < kKeyCount; ++id) {
-      const client::IntegerValue key(id);
-      const std::array<client::Value, 2> values = {key, Bytes(profile)};
-      CO_RETURN_IF_ERROR(co_await session_->execute_prepared(insert, values));
+      CO_RETURN_IF_ERROR(co_await write_profile(id, {}));
     }
     const client::LookupQuery query{"profile", "test.users", "id"};
-    CO_ASSIGN_OR_RETURN(lookup_, co_await client::prepare_lookup(*session_, query));
+    CO_ASSIGN_OR_RETURN(lookup_, co_await client::prepare_lookup(session, query));
     co_return {};
+  }
+
+  Task<Result<client::ResultSet>> write_profile(int64_t id, client::RequestOptions options) {
+    const client::IntegerValue key(id);
+    const std::string profile(kProfileBytes, 'x');
+    const std::array<client::Value, 2> values = {key, Bytes(profile)};
+    co_return co_await sessions_[0]->execute_prepared(insert_, values, options);
+  }
+
+  Task<> send_write() {
+    const auto id = static_cast<int64_t>(get_random().draw_below(kKeyCount));
+    const Result<client::ResultSet> result =
+        co_await write_profile(id, {.timeout = kClientTimeout});
+    ++(result ? counts_.success_count : counts_.failure_count);
   }
 
   Task<> generate_requests() {
@@ -92,18 +136,28 @@ class NetworkShortageFixture : public testing::Test {
     }
   }
 
-  Task<> send_request() {
+  Task<> repeat_requests(Duration duration) {
+    const MonotonicTime end_time = get_monotonic_time() + duration;
+    while (get_monotonic_time() < end_time) co_await send_request();
+  }
+
+  Task<> send_request() { return sends_writes ? send_write() : send_read(); }
+
+  Task<> send_read() {
     std::deque<client::IntegerValue<int64_t>> ids;
     std::vector<client::Value> keys;
     while (keys.size() < keys_per_request_) {
       keys.push_back(ids.emplace_back(get_random().draw_below(kKeyCount)));
     }
     const client::Lookup lookup{&lookup_, keys};
+    client::Session& session = *sessions_[request_count_++ % sessions_.size()];
     const std::vector<client::LookupResult> results =
-        co_await client::execute_lookups(*session_, {&lookup, 1}, {.timeout = kClientTimeout});
+        co_await client::execute_lookups(session, {&lookup, 1}, {.timeout = kClientTimeout});
     const bool is_complete =
         std::ranges::all_of(results[0], [](const auto& rows) { return rows.has_value(); });
     ++(is_complete ? counts_.success_count : counts_.failure_count);
+    counts_.rejection_count +=
+        !results[0][0] && results[0][0].error().code == ErrorCode::overloaded;
   }
 
   double sum_metric(std::string_view name) {
@@ -118,8 +172,10 @@ class NetworkShortageFixture : public testing::Test {
   const Settings settings_;
   Simulation simulation_{1};
   SimulatedCluster cluster_{simulation_, settings_};
-  client::Session* session_ = nullptr;
+  std::vector<client::Session*> sessions_;
+  size_t request_count_ = 0;
   client::PreparedLookup lookup_;
+  client::PreparedStatement insert_;
   double requests_per_second_ = 100;
   Counts counts_;
 };
@@ -132,7 +188,7 @@ class NetworkShortageTest : public NetworkShortageFixture {
   NetworkShortageTest() : NetworkShortageFixture(/*node_count=*/3, /*keys_per_request=*/1) {}
 };
 
-TEST_F(NetworkShortageTest, OverloadCostsOnlyTheExcess) {
+TEST_F(NetworkShortageTest, ThroughputHoldsAtTwiceTheCapacity) {
   limit_bandwidth(210e3);
   ASSERT_EQ(run_period(300, 2s).failure_count, 0);
 
@@ -141,10 +197,83 @@ TEST_F(NetworkShortageTest, OverloadCostsOnlyTheExcess) {
   ASSERT_GT(overloaded.failure_count, 0);
   // The target of the scenario `bandwidth-shortage`.
   EXPECT_GE(overloaded.success_count, 0.8 * kFeasibleRate * 2);
+  EXPECT_EQ(overloaded.rejection_count, overloaded.failure_count);
+
+  run_period(300, 2s);
+  EXPECT_EQ(run_period(300, 2s).failure_count, 0);
+}
+
+TEST_F(NetworkShortageTest, LimitFollowsTheCapacity) {
+  limit_bandwidth(420e3);
+  run_period(2000, 3s);
+  limit_bandwidth(210e3);
+  run_period(2000, 3s);
+  EXPECT_GE(run_period(2000, 2s).success_count, kFeasibleRate * 2);
+  limit_bandwidth(1e9);
+  run_period(2000, 1s);
+  EXPECT_EQ(run_period(2000, 1s).failure_count, 0);
+}
+
+// Its requests collect at the slowest node, where they take more than half of their timeout.
+TEST_F(NetworkShortageTest, ClosedLoopIsNotLimited) {
+  limit_bandwidth(210e3);
+  run_period(100, 1s);
+  EXPECT_EQ(run_closed_loop(55, 30s).rejection_count, 0);
+}
+
+TEST_F(NetworkShortageTest, BurstsAreNotLimited) {
+  limit_bandwidth(210e3);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(run_period(100, 1s).rejection_count, 0);
+    send_burst(150);
+  }
+}
+
+TEST_F(NetworkShortageTest, PausesCauseNoRejection) {
+  run_period(1000, 1s);
+  for (const Duration pause : {100ms, 300ms, 600ms, 300ms, 1500ms, 400ms}) {
+    for (const size_t node_count : {1, 3}) {
+      EXPECT_EQ(pause_nodes(node_count, pause).rejection_count, 0);
+      EXPECT_EQ(run_period(1000, 1s).rejection_count, 0);
+    }
+  }
+}
+
+TEST_F(NetworkShortageTest, LongerRoundTripCausesNoRejection) {
+  run_period(1000, 1s);
+  delay_responses(350ms);
+  EXPECT_EQ(run_period(1000, 10s).failure_count, 0);
+}
+
+// A session sends each node about 17 requests in the time of one timeout.
+class SparseSessionShortageTest : public NetworkShortageTest {
+ protected:
+  SparseSessionShortageTest() { session_count = 10; }
+};
+
+TEST_F(SparseSessionShortageTest, ThroughputHoldsAtTwiceTheCapacity) {
+  limit_bandwidth(210e3);
+  run_period(1000, 4s);
+  EXPECT_GE(run_period(1000, 4s).success_count, kFeasibleRate * 4);
+  run_period(300, 2s);
+  EXPECT_EQ(run_period(300, 2s).failure_count, 0);
+}
+
+class WriteShortageTest : public NetworkShortageTest {
+ protected:
+  WriteShortageTest() { sends_writes = true; }
+};
+
+TEST_F(WriteShortageTest, ThroughputHoldsAtTwiceTheCapacity) {
+  limit_bandwidth(210e3);
+  const int capacity = run_closed_loop(20, 10s).success_count;
+  ASSERT_LT(capacity, 300 * 10);
+  run_period(600, 5s);
+  EXPECT_GE(run_period(600, 10s).success_count, 0.8 * capacity);
 }
 
 // Only some reductions start a collapse, depending on the random sequence, so there are many.
-TEST_F(NetworkShortageTest, KnownIssueBandwidthReductionFailsAFeasibleRate) {
+TEST_F(NetworkShortageTest, BandwidthReductionFailsNoRequestOfAFeasibleRate) {
   constexpr int kMaxReductionCount = 200;
   int failure_count = 0;
   for (int index = 0; index < kMaxReductionCount && failure_count == 0; ++index) {
@@ -154,7 +283,7 @@ TEST_F(NetworkShortageTest, KnownIssueBandwidthReductionFailsAFeasibleRate) {
     limit_bandwidth(1e9);
     failure_count += run_period(100, 2 * kClientTimeout).failure_count;  // The queued requests end.
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 class MultiReadShortageTest : public NetworkShortageFixture {
@@ -164,7 +293,20 @@ class MultiReadShortageTest : public NetworkShortageFixture {
   MultiReadShortageTest() : NetworkShortageFixture(kNodeCount, /*keys_per_request=*/50) {}
 };
 
-TEST_F(MultiReadShortageTest, HedgesStayWithinTheirBudget) {
+TEST_F(MultiReadShortageTest, ThroughputHoldsAtThreeTimesTheCapacity) {
+  limit_bandwidth(2e6);
+  const int capacity = run_closed_loop(8, 10s).success_count;
+  ASSERT_LT(capacity, 100 * 10);
+  run_period(300, 5s);
+  EXPECT_GE(run_period(300, 10s).success_count, 0.8 * capacity);
+}
+
+class UnlimitedMultiReadShortageTest : public MultiReadShortageTest {
+ protected:
+  UnlimitedMultiReadShortageTest() { session_options.limits_concurrency = false; }
+};
+
+TEST_F(UnlimitedMultiReadShortageTest, HedgesStayWithinTheirBudget) {
   limit_bandwidth(500e3);
   run_period(100, 3s);  // The queues fill.
   const Counts overloaded = run_period(100, 2s);

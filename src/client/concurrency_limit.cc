@@ -1,0 +1,159 @@
+#include "client/concurrency_limit.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace widecore::client {
+namespace {
+
+constexpr Duration kMinUpdateInterval = 10ms;
+constexpr Duration kMaxUpdateInterval = 200ms;
+constexpr double kMinUpdateFactor = 0.8;
+constexpr double kMaxUpdateFactor = 2;
+// The latencies of one update are noisy. With 1/2, the limit varied by a factor of ten.
+constexpr double kUpdateExponent = 1.0 / 4;
+constexpr double kMinLimitDivisor = 8;
+// Random arrivals find the limit reached although its mean use is lower.
+constexpr double kInitialLimitMargin = 0.5;
+
+// A limit that misses its target for both of these has no effect: the latency is that of the
+// requests themselves, or the queue is that of other clients.
+constexpr int kMaxLateUpdateCount = 10;
+constexpr Duration kMaxLateDuration = 800ms;
+// The delay doubles while the limit keeps having no effect.
+constexpr Duration kMinRestartDelay = 1s;
+constexpr Duration kMaxRestartDelay = 30s;
+constexpr Duration kMaxRepetitionInterval = 5s;
+
+constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kProbeDuration = 60ms;
+constexpr int kPeriodLatencyFactor = 3;
+constexpr size_t kMinPeriodRequestCount = 32;
+constexpr Duration kMaxIdleDuration = 1s;
+constexpr size_t kMinRejectionsPerCallCountChange = 16;
+constexpr size_t kMaxAdmissionsPerRejection = 32;
+// An open loop has several times this share of a period's rejections in the probe.
+constexpr size_t kMaxRejectionsPerProbeRejection = 256;
+// A caller that retries at once must not keep its thread from receiving responses.
+constexpr Duration kMinRejectionDelay = 200us;
+
+}  // namespace
+
+void ConcurrencyLimit::start(Duration target_latency, double results_per_second, MonotonicTime now,
+                             MonotonicTime end_time) {
+  if (now < next_start_time_) return;
+  const double limit = results_per_second * to_seconds(target_latency) + kInitialLimitMargin;
+  if (is_active(now) && limit >= state_->limit) return;
+  state_ = State{.target_latency = target_latency,
+                 .initial_limit = limit,
+                 .limit = limit,
+                 .update_time = now,
+                 .late_start_time = now,
+                 .end_time = end_time};
+  schedule_period_end(now);
+}
+
+// In an open loop, each rejection that is not reported yet adds a call.
+bool ConcurrencyLimit::Probe::has_constant_call_count(size_t final_count) const {
+  const size_t change =
+      std::max(final_count, session_call_count) - std::min(final_count, session_call_count);
+  return !is_repeated && !has_short_timeout &&
+         change < rejection_count / kMinRejectionsPerCallCountChange;
+}
+
+// All limits of a session probe at the same times, or one would release calls during the probe of
+// another.
+void ConcurrencyLimit::schedule_period_end(MonotonicTime now) {
+  const MonotonicTime min_end_time = now + std::clamp(kPeriodLatencyFactor * state_->target_latency,
+                                                      kProbeInterval / 2, 2 * kProbeInterval);
+  Period& period = state_->period;
+  period.end_time =
+      min_end_time + kProbeInterval - min_end_time.time_since_epoch() % kProbeInterval;
+  state_->expiry_time = std::min(period.end_time + kMaxIdleDuration, state_->end_time);
+}
+
+bool ConcurrencyLimit::end_period(size_t session_call_count, MonotonicTime now) {
+  Period& period = state_->period;
+  if (!is_active(now)) return false;
+  const Probe probe = std::exchange(period.probe, {});
+  if (period.admission_count + period.rejection_count < kMinPeriodRequestCount) {
+    schedule_period_end(now);
+    return true;
+  }
+  if (period.rejection_count * kMaxAdmissionsPerRejection <= period.admission_count) return false;
+  if (probe.has_constant_call_count(session_call_count)) return false;
+  if (probe.rejection_count >= period.rejection_count / kMaxRejectionsPerProbeRejection) {
+    period = {};
+    schedule_period_end(now);
+    return true;
+  }
+  // A stall of this thread also causes a probe without rejections, so the probe is repeated once.
+  period.end_time = now + kProbeDuration;
+  period.probe.is_repeated = true;
+  return !probe.is_repeated;
+}
+
+std::optional<MonotonicTime> ConcurrencyLimit::check_admission(size_t in_flight_count,
+                                                               Duration timeout,
+                                                               size_t session_call_count,
+                                                               MonotonicTime now) {
+  if (!state_) [[likely]]
+    return std::nullopt;
+  Period& period = state_->period;
+  if (now >= period.end_time && !end_period(session_call_count, now)) {
+    state_.reset();
+    return std::nullopt;
+  }
+  if (static_cast<double>(in_flight_count) + get_random().draw_fraction() < state_->limit) {
+    ++period.admission_count;
+    return std::nullopt;
+  }
+  ++period.rejection_count;
+  state_->has_rejected = true;
+  const Duration remaining = period.end_time - now;
+  if (remaining > kProbeDuration) return now + kMinRejectionDelay;
+  if (remaining <= kProbeDuration / 2 && period.probe.rejection_count++ == 0) {
+    period.probe.session_call_count = session_call_count;
+  }
+  period.probe.has_short_timeout |= timeout < kProbeDuration;
+  // If all were reported at `end_time`, they would delay the responses of that moment.
+  return now + kProbeDuration;
+}
+
+void ConcurrencyLimit::record_result(MonotonicTime send_time, MonotonicTime now) {
+  if (!state_ || send_time < state_->update_time) [[likely]]
+    return;
+  state_->sample.add_latency(now - send_time);
+  if (state_->sample.is_complete(now - state_->update_time, kMinUpdateInterval,
+                                 kMaxUpdateInterval + state_->target_latency)) {
+    update_limit(now);
+  }
+}
+
+void ConcurrencyLimit::update_limit(MonotonicTime now) {
+  State& state = *state_;
+  // A session that has lost its share accepts more latency, so that the shares do not drift apart.
+  const double target_seconds =
+      to_seconds(state.target_latency) * std::pow(state.initial_limit / state.limit, 1.0 / 8);
+  const double factor =
+      std::pow(target_seconds / to_seconds(state.sample.get_mean()), kUpdateExponent);
+  const double max_factor = std::exchange(state.has_rejected, false) ? kMaxUpdateFactor : 1;
+  const double min_limit = state.initial_limit / kMinLimitDivisor;
+  state.limit = std::max(min_limit, state.limit * std::clamp(factor, kMinUpdateFactor, max_factor));
+  state.sample = {};
+  state.update_time = now;
+  if (factor >= 1) {
+    state.late_start_time = now;
+    state.late_update_count = 0;
+  } else if (++state.late_update_count >= kMaxLateUpdateCount &&
+             now - state.late_start_time >= kMaxLateDuration) {
+    state_.reset();
+    const bool is_repeated = now < next_start_time_ + kMaxRepetitionInterval;
+    restart_delay_ =
+        is_repeated ? std::min(2 * restart_delay_, kMaxRestartDelay) : kMinRestartDelay;
+    next_start_time_ = now + restart_delay_;
+  }
+}
+
+}  // namespace widecore::client

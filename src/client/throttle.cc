@@ -1,0 +1,102 @@
+#include "client/throttle.h"
+
+#include <algorithm>
+
+namespace widecore::client {
+namespace {
+
+// Nine of ten lookups then take less than 2 ms.
+constexpr Duration kLookupTargetLatency = 1200us;
+
+// Lookups that take about the target latency even on an idle core would keep the limit active.
+constexpr Duration kMaxLookupLimitDuration = 10s;
+
+constexpr Duration kMinRateInterval = 50ms;
+constexpr size_t kMinRateResultCount = 8;
+
+// A network that is near its capacity still serves every request, with queues of hundreds of
+// milliseconds. So a queue is an overload only if it takes a large share of the timeout. That share
+// is larger for writes, so that reads are shed first and a bulk load waits.
+Duration get_min_overload_latency(RequestKind kind, Duration timeout) {
+  if (kind == RequestKind::write) return std::clamp<Duration>(timeout / 4 * 3, 100ms, 5s);
+  return std::clamp<Duration>(timeout / 2, 20ms, 500ms);
+}
+
+}  // namespace
+
+PathThrottles create_path_throttles(std::shared_ptr<PathThrottle> query_throttle) {
+  return {std::make_shared<PathThrottle>(), std::move(query_throttle),
+          std::make_shared<PathThrottle>()};
+}
+
+std::optional<MonotonicTime> PathThrottle::check_admission(Duration timeout,
+                                                           size_t session_call_count,
+                                                           MonotonicTime now) {
+  timeout_ = timeout;
+  session_call_count_ = session_call_count;
+  return limit_.check_admission(in_flight_count_, timeout, session_call_count, now);
+}
+
+void PathThrottle::record_result(RequestKind kind, MonotonicTime send_time, MonotonicTime now) {
+  limit_.record_result(send_time, now);
+  const QueueGrowthDetector::Observation observation{
+      .latency = now - send_time,
+      .timeout = timeout_,
+      .min_overload_latency = get_min_overload_latency(kind, timeout_),
+      .in_flight_count = in_flight_count_,
+      .session_call_count = session_call_count_};
+  if (const std::optional<double> rate = detector_.record_result(observation, now)) {
+    const Duration target = std::min(observation.min_overload_latency, timeout_) / 2;
+    limit_.start(std::max(target, kLookupTargetLatency), *rate, now);
+  }
+}
+
+std::optional<MonotonicTime> CoreThrottle::check_admission(RequestKind kind, Duration timeout,
+                                                           size_t session_call_count,
+                                                           MonotonicTime now) {
+  if (kind == RequestKind::lookup) {
+    if (const auto time =
+            lookup_limit_.check_admission(lookup_count_, timeout, session_call_count, now))
+      return time;
+  }
+  return get_path_throttle(kind).check_admission(timeout, session_call_count, now);
+}
+
+bool CoreThrottle::is_active(RequestKind kind, MonotonicTime now) const {
+  return (kind == RequestKind::lookup && lookup_limit_.is_active(now)) ||
+         paths_[std::to_underlying(kind)]->is_active(now);
+}
+
+void CoreThrottle::record_request(RequestKind kind) {
+  get_path_throttle(kind).record_request();
+  lookup_count_ += kind == RequestKind::lookup;
+}
+
+void CoreThrottle::record_outcome(RequestKind kind, Outcome outcome, MonotonicTime send_time,
+                                  MonotonicTime now) {
+  PathThrottle& path = get_path_throttle(kind);
+  path.record_end();
+  if (outcome == Outcome::result) path.record_result(kind, send_time, now);
+  if (kind != RequestKind::lookup) return;
+  --lookup_count_;
+  if (outcome == Outcome::result) record_lookup_result(send_time, now);
+  // A core sheds only after a lasting overload. All sessions must then start together, or those
+  // that are first would end the rejections for the others.
+  if (outcome == Outcome::shed && min_latency_ < kLookupTargetLatency &&
+      !lookup_limit_.is_active(now)) {
+    lookup_limit_.start(kLookupTargetLatency, results_per_second_, now,
+                        now + kMaxLookupLimitDuration);
+  }
+}
+
+void CoreThrottle::record_lookup_result(MonotonicTime send_time, MonotonicTime now) {
+  record_round_trip(now - send_time);
+  lookup_limit_.record_result(send_time, now);
+  const Duration elapsed = now - interval_start_time_;
+  if (++interval_result_count_ < kMinRateResultCount || elapsed < kMinRateInterval) return;
+  results_per_second_ =
+      static_cast<double>(std::exchange(interval_result_count_, 0)) / to_seconds(elapsed);
+  interval_start_time_ = now;
+}
+
+}  // namespace widecore::client

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <utility>
+
+#include "client/queue_growth_detector.h"
+
+namespace widecore::client {
+
+// The requests that share a limit. Those of a kind have similar latencies.
+enum class RequestKind : uint8_t { lookup, query, write };
+
+// Limits one session's requests of one kind while they fill a queue anywhere on their path.
+class PathThrottle {
+ public:
+  // See ConcurrencyLimit.
+  std::optional<MonotonicTime> check_admission(Duration timeout, size_t session_call_count,
+                                               MonotonicTime now);
+  bool is_active(MonotonicTime now) const { return limit_.is_active(now); }
+
+  void record_request() { ++in_flight_count_; }
+  void record_end() { --in_flight_count_; }
+  void record_result(RequestKind kind, MonotonicTime send_time, MonotonicTime now);
+
+ private:
+  ConcurrencyLimit limit_;
+  QueueGrowthDetector detector_;
+  size_t in_flight_count_ = 0;
+  // Of the last call.
+  Duration timeout_ = Duration::max();
+  size_t session_call_count_ = 0;
+};
+
+// Those of one node, by RequestKind. A session may have too few requests for each core to measure
+// a queue. All nodes share the throttle of queries, since each query needs many of them.
+using PathThrottles = std::array<std::shared_ptr<PathThrottle>, 3>;
+PathThrottles create_path_throttles(std::shared_ptr<PathThrottle> query_throttle);
+
+// Applies the limits of a node to one of its cores, and limits the lookups of that core while it
+// has no CPU time for them. See docs/internals/overload.md.
+class CoreThrottle {
+ public:
+  enum class Outcome : uint8_t {
+    result,  // Also a server's timeout, which has waited in the same queues.
+    shed,
+    failure,
+  };
+
+  explicit CoreThrottle(PathThrottles paths) : paths_(std::move(paths)) {}
+
+  // See PathThrottle.
+  std::optional<MonotonicTime> check_admission(RequestKind kind, Duration timeout,
+                                               size_t session_call_count, MonotonicTime now);
+  // Whether requests of `kind` to this core are limited.
+  bool is_active(RequestKind kind, MonotonicTime now) const;
+
+  void record_round_trip(Duration latency) { min_latency_ = std::min(min_latency_, latency); }
+  // Each request is followed by one call of record_outcome(), also if it was abandoned.
+  void record_request(RequestKind kind);
+  void record_outcome(RequestKind kind, Outcome outcome, MonotonicTime send_time,
+                      MonotonicTime now);
+
+ private:
+  PathThrottle& get_path_throttle(RequestKind kind) { return *paths_[std::to_underlying(kind)]; }
+  void record_lookup_result(MonotonicTime send_time, MonotonicTime now);
+
+  const PathThrottles paths_;
+  ConcurrencyLimit lookup_limit_;
+  size_t lookup_count_ = 0;  // In flight.
+  // On a network that is too slow for the target latency, the server sheds alone.
+  Duration min_latency_ = Duration::max();
+  double results_per_second_ =
+      0;  // Of lookups, in the interval that ended at `interval_start_time_`.
+  MonotonicTime interval_start_time_;
+  size_t interval_result_count_ = 0;
+};
+
+}  // namespace widecore::client
