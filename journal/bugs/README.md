@@ -315,6 +315,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [The peer of a closed connection could stay blocked in a write for 107 s](overload/close-with-full-window.md)
 - [Concurrent IN queries exhausted the memory](overload/concurrent-in-reads.md)
 - [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)
+- [Nodes of many cores made all reads late after a load](overload/many-cores-after-a-load.md)
 - [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
 - [Peers ignored their cached copies while a restarted node loaded its cache](overload/peers-bypass-their-copies-after-a-restart.md)
 - [A node crashed after it closed a client's connection](overload/sample-of-closed-socket.md)

@@ -40,7 +40,21 @@ DiskGrant DeviceBudget::handle_report(CoreId core, const DiskReport& report, Mon
     adjust_budgets(class_count, now - std::exchange(adjustment_time_, now));
   }
   return {std::min(budget_ / class_count, kMaxClassBudget), full_backlog_budget_,
-          total_.last_foreground_time};
+          total_.last_foreground_time, exchange_read_latency(core, report.read_latency, now)};
+}
+
+ReadLatency DeviceBudget::exchange_read_latency(CoreId core, ReadLatency latency,
+                                                MonotonicTime now) {
+  if (core >= read_samples_.size()) read_samples_.resize(core + 1);
+  read_samples_[core] = {};
+  ReadLatency others;
+  for (const ReadSample& sample : read_samples_) {
+    if (sample.expiry_time <= now) continue;
+    others.mean = std::min(others.mean, sample.latency.mean);
+    others.target = std::min(others.target, sample.latency.target);
+  }
+  read_samples_[core] = {latency, now + 2 * kReportPeriod};
+  return others;
 }
 
 // The logarithm of the budget integrates the error, so the mean late fraction settles at the target

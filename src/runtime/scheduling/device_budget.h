@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "runtime/cross_core.h"
+#include "runtime/scheduling/read_queue.h"
 
 namespace widecore {
 
@@ -16,6 +17,7 @@ struct DiskReport {
   // The cost of each completed background transfer times its latency.
   double background_cost_seconds = 0;
   MonotonicTime last_foreground_time = MonotonicTime::min();
+  ReadLatency read_latency;
 };
 
 struct DiskGrant {
@@ -25,6 +27,8 @@ struct DiskGrant {
   double full_backlog_budget = 0;
   // Of all cores.
   MonotonicTime last_foreground_time = MonotonicTime::min();
+  // Of the other cores that have reported reads recently.
+  ReadLatency read_latency{};
 };
 
 // The background budget of a device, in the cost units of DiskScheduler. It follows the latency of
@@ -50,12 +54,18 @@ class DeviceBudget {
     uint32_t class_count = 0;
     MonotonicTime expiry_time;
   };
+  struct ReadSample {
+    ReadLatency latency;
+    MonotonicTime expiry_time;
+  };
 
+  ReadLatency exchange_read_latency(CoreId core, ReadLatency latency, MonotonicTime now);
   void adjust_budgets(uint32_t class_count, Duration elapsed);
 
   double budget_ = kMaxClassBudget;
   double full_backlog_budget_ = kMaxAllowance;  // Of each class on each core.
   std::vector<Demand> demands_;                 // By core.
+  std::vector<ReadSample> read_samples_;        // By core.
   DiskReport total_;                            // The sums are those since the last adjustment.
   MonotonicTime adjustment_time_;
 };

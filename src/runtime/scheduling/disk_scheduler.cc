@@ -75,7 +75,9 @@ Task<SystemResult<size_t>> DiskScheduler::transfer_data(FileHandle& file, DiskRe
       const MonotonicTime start_time = get_cached_time();
       count = co_await file.execute_request(unit);
       const double weight = unit_latency_seconds_ == 0 ? 1 : cost / kSmoothingCount;
-      const double latency_seconds = to_seconds(get_cached_time() - start_time);
+      const Duration latency = get_cached_time() - start_time;
+      if (is_read && count) foreground_reads_.record_background_latency(latency);
+      const double latency_seconds = to_seconds(latency);
       unit_latency_seconds_ = std::lerp(unit_latency_seconds_, latency_seconds, weight);
       report_.background_cost_seconds += cost * latency_seconds;
       add_cost_in_flight(scheduling_class, -cost);
@@ -83,7 +85,10 @@ Task<SystemResult<size_t>> DiskScheduler::transfer_data(FileHandle& file, DiskRe
       const bool is_awaited = scheduling_class != SchedulingClass::system;
       const LatencySample queued_sample(is_awaited && is_read ? &latency_.queued_reads : nullptr);
       Semaphore::Permit permit;
-      if (is_read) permit = co_await foreground_reads_.acquire_slot();
+      if (is_read) {
+        const Semaphore::Permit lock = co_await slot_mutex_.acquire();
+        permit = co_await foreground_reads_.acquire_slot();
+      }
       LatencyTracker& tracker = is_read ? latency_.reads : latency_.writes;
       const LatencySample sample(is_awaited ? &tracker : nullptr);
       foreground_read_count_ += is_read;
@@ -205,7 +210,7 @@ void DiskScheduler::send_report_if_due() {
 
 Task<> DiskScheduler::exchange_report() {
   if (std::exchange(next_report_time_, kNoDeadline) == MonotonicTime()) register_metrics();
-  foreground_reads_.adjust_depth();
+  report_.read_latency = foreground_reads_.adjust_depth(grant_.read_latency);
   latency_.read_depth = static_cast<size_t>(foreground_reads_.get_depth());
   late_request_count_ += report_.late_request_count;
   for (ClassState& state : classes_) {

@@ -69,6 +69,8 @@ class DiskScheduler {
   // The mean latency of background transfers.
   double unit_latency_seconds_ = 0;
   ReadQueue foreground_reads_;
+  // A read that waits for a slot keeps the depth of its arrival, so all but the first wait here.
+  Semaphore slot_mutex_{1};
   size_t foreground_read_count_ = 0;  // In flight.
   // The least recent latency of foreground writes and reads.
   std::array<Duration, 2> base_latencies_{1s, 1s};

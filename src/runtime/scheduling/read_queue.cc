@@ -56,14 +56,19 @@ Duration ReadQueue::get_target_latency() const {
                    unavoidable_latency_ + unavoidable_latency_ / kUnavoidableMarginDivisor});
 }
 
-void ReadQueue::adjust_depth() {
-  if (period_.read_count == 0) return;
+ReadLatency ReadQueue::adjust_depth(ReadLatency other_cores) {
+  if (period_.read_count == 0) return {};
   const LatencySum period = std::exchange(period_, {});
   const Duration target_latency = get_target_latency();
   const bool had_min_depth = depth_ == kMinDepth;
-  if (period.get_mean() > target_latency) {
+  // A core takes the queue of the other cores for the device's own latency, and raises its target.
+  // So the least target applies to the delay that all cores see, which excludes a busy core's own.
+  const double ratio = std::min(
+      to_seconds(target_latency) / to_seconds(period.get_mean()),
+      to_seconds(other_cores.target) / to_seconds(std::min(period.get_mean(), other_cores.mean)));
+  if (ratio < 1) {
     // The additive term gives a stable depth to cores whose targets differ.
-    depth_ = (depth_ + 0.5) * std::sqrt(to_seconds(target_latency) / to_seconds(period.get_mean()));
+    depth_ = (depth_ + 0.5) * std::sqrt(ratio);
   } else {
     depth_ += 1;
   }
@@ -75,6 +80,7 @@ void ReadQueue::adjust_depth() {
   update_unavoidable_latency(period, had_min_depth && depth_ == kMinDepth && is_far_above_base);
   // A standing queue is in every sample, and must not become the base.
   if (!std::exchange(was_full_, false)) base_latency_ += base_latency_ / kBaseGrowthDivisor + 1us;
+  return {period.get_mean(), get_target_latency()};
 }
 
 void ReadQueue::update_unavoidable_latency(LatencySum period, bool is_at_min_depth) {

@@ -4,6 +4,13 @@
 
 namespace widecore {
 
+// The mean latency of a core's foreground reads in a report period, and the target for it. Of
+// several cores, it is the minimum of each. The default stands for no reads.
+struct ReadLatency {
+  Duration mean = Duration::max();
+  Duration target = Duration::max();
+};
+
 // Limits one core's foreground reads in flight to what the device serves without a long queue. The
 // excess waits here, where it delays no log sync and occupies no tag of the block layer.
 // See journal/design/disk-scheduler.md.
@@ -16,8 +23,12 @@ class ReadQueue {
   Semaphore::Awaiter acquire_slot();
   // `latency` starts when the permit was granted.
   void record_latency(Duration latency);
-  // Call once in a report period.
-  void adjust_depth();
+  // The first foreground reads after a bulk load may all find a queue of background requests.
+  void record_background_latency(Duration latency) {
+    base_latency_ = std::min(base_latency_, latency);
+  }
+  // Call once in a report period. Returns this core's part of the next `other_cores` of the others.
+  ReadLatency adjust_depth(ReadLatency other_cores = {});
 
   double get_depth() const { return depth_; }
 

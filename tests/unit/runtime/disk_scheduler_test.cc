@@ -6,6 +6,7 @@
 #include "runtime/file.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/scheduling/disk_budget.h"
+#include "runtime/scheduling/disk_latency.h"
 #include "runtime/scheduling/read_queue.h"
 #include "support/coroutine_test.h"
 
@@ -44,6 +45,9 @@ class DiskSchedulerTest : public testing::Test {
       const File file = (co_await open_file("/data", OpenMode::read_only)).value();
       while (true) {
         co_await sleep_for(Duration(get_random().draw_below(static_cast<uint64_t>(2e9 / rate))));
+        const DiskLatency& disk = get_disk_latency();
+        if (test.drops_excess_reads && disk.queued_reads.get_in_flight_count() >= disk.read_depth)
+          continue;
         spawn(SchedulingClass::read, test.time_read(file));
       }
     };
@@ -100,6 +104,8 @@ class DiskSchedulerTest : public testing::Test {
   Simulation simulation{1};
   const std::shared_ptr<SimulatedDevice> device =
       std::make_shared<SimulatedDevice>(SimulatedDevice{kOperationsPerSecond, kBytesPerSecond});
+  // Like a MissQueue that refuses the reads for which the core's queue has no room.
+  bool drops_excess_reads = false;
   double read_count = 0;
   double late_count = 0;
   double background_bytes = 0;
@@ -213,6 +219,59 @@ TEST_F(DiskSchedulerTest, CoresThatOverloadADeviceInTurnKeepItsQueueShort) {
     fmt::print("requests in the device: {:.0f}\n", queue_length);
     EXPECT_LT(queue_length, 256) << "the block layer has 256 tags";
   });
+}
+
+// A core sleeps in its submission once the requests exceed the tags of the block layer, often 256.
+// Its cache hits are then late too.
+class ManyCoreDiskTest : public DiskSchedulerTest {
+ protected:
+  static constexpr uint32_t kCoreCount = 32;
+  static constexpr size_t kTagCount = 256;
+
+  void start_on_all_cores(double reads_per_second) {
+    drops_excess_reads = true;
+    for (CoreId core = 0; core < kCoreCount; ++core)
+      start_reads(machine, core, reads_per_second / kCoreCount);
+  }
+
+  void expect_short_queue_and_busy_device() {
+    simulation.run_for(500ms);
+    size_t max_in_flight_count = 0;
+    read_count = 0;
+    for (int sample = 0; sample < 40; ++sample) {
+      size_t in_flight_count = 0;
+      const auto count_reads = [&]() -> Task<> {
+        in_flight_count += get_disk_latency().reads.get_in_flight_count();
+        co_return;
+      };
+      for (CoreId core = 0; core < kCoreCount; ++core) machine.spawn_task(count_reads, core);
+      simulation.run_for(100ms);
+      max_in_flight_count = std::max(max_in_flight_count, in_flight_count);
+    }
+    fmt::print("at most {} reads in flight, {} reads/s\n", max_in_flight_count, read_count / 4);
+    EXPECT_LT(max_in_flight_count, kTagCount);
+    EXPECT_GT(read_count / 4, 0.6 * device->operations_per_second);
+  }
+
+  SimulatedMachine& machine = add_node(kCoreCount);
+};
+
+TEST_F(ManyCoreDiskTest, QueueIsShortWhenReadsSaturateTheDeviceAfterABulkLoad) {
+  throttle_device(0.75);
+  for (CoreId core = 0; core < kCoreCount; ++core) start_background_work(machine, core, 0.25);
+  simulation.run_for(100ms);
+  start_on_all_cores(110'000);
+  expect_short_queue_and_busy_device();
+}
+
+TEST_F(ManyCoreDiskTest, QueueIsShortWhenTheDeviceBecomesSlower) {
+  start_on_all_cores(60'000);
+  for (const double factor : {0.6, 0.25, 0.1}) {
+    throttle_device(1);
+    simulation.run_for(1s);
+    throttle_device(factor);
+    expect_short_queue_and_busy_device();
+  }
 }
 
 TEST_F(DiskSchedulerTest, ReadDepthRecoversOnADeviceWhoseLatencyHasGrown) {

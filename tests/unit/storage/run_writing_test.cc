@@ -35,17 +35,17 @@ TEST_F(RunWritingTest, RetiredRecordAboveTheSegmentSizeBecomesAnSSTable) {
   EXPECT_EQ(count_rows(make_key("key")), 2);
 }
 
-TEST_F(RunWritingTest, FlushesOfSmallRowsAllocateNoExcessSpace) {
-  options_.memory_bytes = 128_MiB;
-  ASSERT_OK(reopen_store());
+TEST_F(RunWritingTest, FlushesOfOverwrittenRowsAllocateNoExcessSpace) {
   const auto write_until_flush_count = [&](double flush_count) -> Task<> {
-    const ByteBuffer row = encode_row(0, 0, 10);
+    const ByteBuffer row = encode_row(0, 0, 1);
     while (get_metric_value("widecore_memtable_flushes_total") < flush_count) {
       std::array<std::string, 100> keys;
       std::vector<Task<Result<>>> writes;
       for (std::string& key : keys) {
         key = std::to_string(get_random()());
-        writes.push_back(store_->apply_mutation({make_key(key), row}));
+        // Only the memtable has both versions.
+        for (int count = 0; count < 2; ++count)
+          writes.push_back(store_->apply_mutation({make_key(key), row}));
       }
       CO_ASSERT_OK(co_await when_all_succeed(std::move(writes)));
     }
