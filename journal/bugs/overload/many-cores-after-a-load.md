@@ -10,6 +10,14 @@ the cache has filled or the rolling merge has rewritten the preferred third of t
 **Second cause: cores sleep in the kernel.** ext4 does not pass io_uring's request not to block to the block layer. Once its 256 tags are taken, a submission sleeps in `blk_mq_get_tag`. The core counts that as busy,
 and its cache hits and writes wait too. That was the only wait of note in the kernel stacks of the core threads. There was none for a lock of the process or a page fault.
 
+One node of 20 cores, a development build beside other work, with the depth forced for 2 s each in this order, at 7,000 operations/s per core:
+
+| Depth | Cores asleep for a tag | Busy | Read p50 | Late reads | Disk reads/s |
+|---|---|---|---|---|---|
+| Steered, before the fix | 0.5 | 57% | 2.2 ms | 64% | 95,000 |
+| 32 | Not sampled, 2.4 | 91, 83% | 7.8, 5.1 ms | 79, 67% | 97,000, 84,000 |
+| 5 | 0 | 36% | 0.11 ms | 22% | 74,000 |
+
 `ReadQueue` should prevent this, but each core learned the device's latency by itself:
 
 - After a load the merges have the whole device, so the first lookups all find a queue. A core took that for the base latency, aimed at four times as much, and kept the queue from ever draining.
