@@ -11,8 +11,8 @@ given up. A stock driver has no limit of its own, so the server must see that de
 |---|---|---|
 | What is measured? | The age of the oldest output that TCP has not had acknowledged, beyond two minimum round trips | Unsent bytes: the kernel accepts 4 MiB first. The smoothed round trip: it omits the socket's own queue |
 | Where does the excess wait? | In the core, behind a window for each connection | Rejecting on delay alone. That sheds every closed loop that saturates a link |
-| What does an open loop get before it is certain? | The newest lookup first. That restores throughput, and a mistake only reorders | Waiting for 2,048 requests, which takes 20 s at the simulated rates |
-| What is certain? | A backlog that grows in six consecutive checks and takes 1 s to deliver, or 2,048 waiting lookups | See below |
+| What does an open loop get before it is certain? | The newest lookup first. That restores throughput, and a mistake only reorders | Waiting in order for 2,048 requests, which takes 20 s at the simulated rates |
+| What is certain? | 2,048 waiting lookups, as for the CPU | Any rule about growth; see below |
 | Which target? | 200 ms from the release of a lookup to the acknowledgement of its response | 50 ms, on paper. A window that follows delay loses against any other traffic in the same queue, so it must tolerate ordinary buffering |
 
 ## The first version had a rule for each connection
@@ -26,12 +26,13 @@ It shed when a connection's backlog had doubled and took 1 s to deliver. These a
 | Rejections of a closed loop of 100 in 20 s | **253** | 0 |
 | The same of 200, from 3 to 13 s after a burst | **7,593** | 0 |
 
-- **Wrong guess: a closed loop has a level backlog.** Only its sum is level. Its requests drift to the slowest core, and that looks like an open loop for seconds. Hence the six checks, each of which must exceed an eighth of the responses.
+- **Wrong guess: a closed loop has a level backlog.** Only its sum is level. Its requests drift to the slowest core, and that looks like an open loop for seconds. The second version, in the table,
+  demanded growth by an eighth of the responses in six consecutive checks. It passed twelve seeds, and after an unrelated change rejected 364 lookups of a closed loop of 300. Growth now only reorders.
 - A connection with five responses a second has too few samples for any trend. It also finds its window slowly: with 16 connections per core, 7 of 12 seeds served only 69% to 78% in seconds 2-4.
 
 ## Limits
 
-- A closed loop can still be shed if it moves to one congested core for 1.5 s, and its requests there then take over 1 s. No rule can tell that from an open loop.
+- When the load falls but the link stays slow, up to 2,048 old lookups are still served with its spare capacity. At 90 lookups a second that takes most of a minute, in which newer ones can time out.
 - A window is at least one lookup. With 1,000 connections that share 500 responses a second, the delay is 2 s.
 - Writes are not throttled, and only the connections to clients are measured. The delay between nodes counts once a window exists.
-- Below 2,048 waiting lookups, about half of the excess times out at its client instead of being rejected, because the core keeps verifying the overload.
+- Below 2,048 waiting lookups, the excess times out at its client instead of being rejected. That recurs with each verification.

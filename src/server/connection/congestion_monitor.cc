@@ -8,12 +8,8 @@ namespace widecore::server {
 namespace {
 
 constexpr Duration kCheckInterval = 250ms;
-// Growth by less than this part of the responses may be a closed loop that moves between cores.
+// Growth by less than this part of the responses is noise.
 constexpr size_t kGrowthDivisor = 8;
-// A backlog is an overload if it has grown in this many consecutive checks, and takes that many
-// check intervals to deliver.
-constexpr int kOverloadedGrowthCheckCount = 6;
-constexpr size_t kOverloadedBacklogCheckCount = 4;
 
 }  // namespace
 
@@ -27,7 +23,7 @@ void CongestionMonitor::remove_connection(Connection& connection) {
   if (--connection_count_ != 0) return;
   check_timer_.cancel();
   rule_ = {};
-  backlog_above_peak_ = growth_check_count_ = 0;
+  backlog_above_peak_ = 0;
 }
 
 void CongestionMonitor::add_waiting_lookup(size_t bytes) {
@@ -64,11 +60,10 @@ void CongestionMonitor::check_connections() {
   const bool is_shedding = rule_.get_state() == SheddingRule::State::shedding;
   const bool has_grown =
       !is_shedding && std::cmp_greater(backlog_above_peak_, acknowledged_count / kGrowthDivisor);
-  growth_check_count_ = has_grown ? growth_check_count_ + 1 : 0;
   if (has_grown || is_shedding) backlog_above_peak_ = 0;
   if (has_grown && !rule_.is_active()) rule_.start_verification();
-  rule_.check_queue(backlog, growth_check_count_ >= kOverloadedGrowthCheckCount &&
-                                 backlog >= kOverloadedBacklogCheckCount * acknowledged_count);
+  // Growth is no reason to reject: the requests of a closed loop drift to its slowest core.
+  rule_.check_queue(backlog, /*is_overloaded=*/false);
 }
 
 }  // namespace widecore::server

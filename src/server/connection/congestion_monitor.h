@@ -34,7 +34,7 @@ class CongestionMonitor {
   void add_waiting_lookup(size_t bytes);
   void remove_waiting_lookup(size_t bytes);
   bool is_memory_full() const { return waiting_bytes_ > max_waiting_bytes_; }
-  // Starts shedding if too many lookups wait. At a high rate that cannot await the next check.
+  // Starts shedding if more lookups wait than a client with bounded concurrency has in flight.
   void check_waiting_count();
 
   SheddingRule& get_rule() { return rule_; }
@@ -50,7 +50,6 @@ class CongestionMonitor {
   SheddingRule rule_;
   // The backlog minus its highest value since the last shedding.
   int64_t backlog_above_peak_ = 0;
-  int growth_check_count_ = 0;  // The consecutive checks with a significantly higher peak.
   Timer check_timer_{[this] { check_connections(); }};
 };
 

@@ -10,7 +10,9 @@ namespace {
 constexpr size_t kNodeCount = 3;
 constexpr int64_t kKeyCount = 300;
 constexpr size_t kProfileBytes = 1000;
-constexpr double kBytesPerSecond = 210e3;
+// A core serves about 90 lookups a second with the first, which takes 20 s to fill its throttles.
+constexpr double kLowBytesPerSecond = 210e3;
+constexpr double kBytesPerSecond = 4.2e6;
 
 struct Counts {
   int success_count = 0;
@@ -130,7 +132,11 @@ class CongestedConnectionTest : public testing::Test {
       run_period(2s);
       EXPECT_GE(client.counts.success_count, 0.8 * capacity * 2);
     }
-    client.requests_per_second = capacity / 2;
+  }
+
+  void expect_recovery(Client& client, double overload_factor) {
+    EXPECT_GT(client.counts.rejection_count, 0);
+    client.requests_per_second /= 2 * overload_factor;
     run_period(2s);
     run_period(3s);
     EXPECT_EQ(client.counts.get_failure_count(), 0);
@@ -184,28 +190,44 @@ class CongestedConnectionTest : public testing::Test {
 };
 
 TEST_F(CongestedConnectionTest, TwiceTheCapacityCostsOnlyTheExcess) {
-  expect_capacity_under_overload(add_client(), 2, kBytesPerSecond);
+  Client& client = add_client();
+  expect_capacity_under_overload(client, 2, kBytesPerSecond);
+  expect_recovery(client, 2);
+}
+
+TEST_F(CongestedConnectionTest, NewestLookupsAreServedBeforeAnyIsRejected) {
+  Client& client = add_client();
+  expect_capacity_under_overload(client, 2, kLowBytesPerSecond);
+  EXPECT_EQ(client.counts.rejection_count, 0);
+  limit_bandwidth(1e9);
+  run_period(2s);
+  run_period(3s);
+  EXPECT_EQ(client.counts.get_failure_count(), 0);
 }
 
 // Each connection needs several responses to find its window, and has only five in a second.
-TEST_F(CongestedConnectionTest, SparseConnectionsAreShedToo) {
-  expect_capacity_under_overload(add_client(/*connections_per_core=*/16), 2, kBytesPerSecond, 4s);
+TEST_F(CongestedConnectionTest, SparseConnectionsKeepTheirThroughput) {
+  expect_capacity_under_overload(add_client(/*connections_per_core=*/16), 2, kLowBytesPerSecond,
+                                 4s);
 }
 
 TEST_F(CongestedConnectionTest, UnpreparedLookupsAreShedToo) {
   Client& client = add_client();
   client.is_prepared = false;
   expect_capacity_under_overload(client, 2, kBytesPerSecond);
+  expect_recovery(client, 2);
 }
 
 TEST_F(CongestedConnectionTest, FastLinkIsShedBeforeTheThrottleLacksMemory) {
-  expect_capacity_under_overload(add_client(/*connections_per_core=*/4), 3, 10 * kBytesPerSecond);
+  Client& client = add_client(/*connections_per_core=*/4);
+  expect_capacity_under_overload(client, 3, kBytesPerSecond / 2);
+  expect_recovery(client, 3);
 }
 
 TEST_F(CongestedConnectionTest, SaturatingClosedLoopIsNotShed) {
   Client& client = add_client();
   client.timeout = 10s;
-  limit_bandwidth(kBytesPerSecond);
+  limit_bandwidth(kLowBytesPerSecond);
   const double capacity = measure_capacity(client);
   for (const int concurrency : {100, 300, 1000}) {
     set_concurrency(client, concurrency);
@@ -220,9 +242,9 @@ TEST_F(CongestedConnectionTest, SaturatingClosedLoopIsNotShed) {
 TEST_F(CongestedConnectionTest, ClosedLoopIsNotShedAfterABurstOnItsConnection) {
   Client& client = add_client();
   client.timeout = 10s;
-  limit_bandwidth(kBytesPerSecond);
-  set_concurrency(client, 200);
-  client.requests_per_second = 1000;
+  limit_bandwidth(kBytesPerSecond / 2);
+  set_concurrency(client, 2000);
+  client.requests_per_second = 10'000;
   run_period(3s);
   ASSERT_GT(client.counts.rejection_count, 0);
   client.requests_per_second = 0;
