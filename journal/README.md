@@ -94,6 +94,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Moving ranges between nodes](design/topology-changes.md)
 - [Tracked reads](design/tracked-reads.md)
 - [Stock routing: which keys every replica caches](design/local-copies.md)
+- [What stock routing costs](design/stock-routing-cost.md)
 - [Restarts and removals without an operator](design/unattended-operation.md)
 - [Renamed fields and legacy keys](design/user-type-keys.md)
 - [Batching writes, and other costs above the storage engine](design/write-batching.md)

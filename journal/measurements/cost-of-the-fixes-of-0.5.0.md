@@ -14,3 +14,8 @@ WIDECORE_NODES=6 WIDECORE_MEMORY_PER_CORE=256M scripts/benchmark.sh --fleet bid-
 
 The median is 2.6% lower, which is within the range of 0.4.0's runs. The second run was 17% below that median, for an unknown reason. So these runs show no cost, and do not exclude one of several percent.
 No run had a wrong answer. All had errors, as a saturated disk queue refuses reads. The rate at a read p99 of 2 ms was not measured.
+
+## Profiles
+
+One profile of each version at 16,000 operations/s per core, on six nodes of a busy machine, showed no cost either. Without the event loop, the process had 31.1% of the samples in 0.4.0, and 30.4% with the fixes.
+No function of the process gained more than 0.3% of the samples. The later changes for overload and congested networks were not included.
