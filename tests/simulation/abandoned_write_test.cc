@@ -76,11 +76,10 @@ class AbandonedWriteTest : public testing::Test, protected ClusterFixture {
     simulation.run_for(10s);
   }
 
-  size_t count_values(std::string_view condition = "v = 1") {
-    const std::string text =
-        fmt::format("SELECT id FROM simulation.t WHERE {} ALLOW FILTERING", condition);
-    Result<ByteBuffer> rows =
-        send_request(protocol::QueryRequest{text, {.consistency = ConsistencyLevel::all}});
+  size_t count_values() {
+    Result<ByteBuffer> rows = send_request(
+        protocol::QueryRequest{"SELECT id FROM simulation.t WHERE v = 1 ALLOW FILTERING",
+                               {.consistency = ConsistencyLevel::all}});
     return client::ResultSet::decode(std::move(rows.value()))->get_row_count();
   }
 
@@ -120,41 +119,17 @@ TEST_F(AbandonedWriteTest, AwaitedWriteSucceedsWhateverItsTimestamp) {
   }
 }
 
-// Without is_idempotent, a copy has only what a stock driver sends.
-TEST_F(AbandonedWriteTest, CopyOfAStockDriverGetsNoLaterDefaultTtl) {
-  change_schema({"ALTER TABLE simulation.t ADD (l list<int>, s set<int>)"});
-  const std::string prefix = "INSERT INTO simulation.t (v, l, s, id) VALUES (1, [1, 2], {3}, ";
-  const std::string insert = prefix + "?)";
-  ASSERT_OK(simulation.run_task(client, [&]() -> Task<Result<>> {
-    CO_ASSIGN_OR_RETURN(statement_, co_await session_->prepare_statement(insert));
-    co_return {};
-  }));
-  ASSERT_OK(write_row());
+TEST_F(AbandonedWriteTest, RewriteWithTheSameTimestampGetsANewDefaultTtl) {
   const Timestamp timestamp = simulation.run_task(client, [] { return get_wall_microseconds(); });
-  simulation.block_link(client, cluster.get_machine(first_node_));
-  ASSERT_FALSE(write_row({.timeout = 100ms, .timestamp = timestamp}));
-  const std::string hedge = prefix + "1)";
-  ASSERT_OK(send_request(protocol::QueryRequest{
-      hedge, {.consistency = ConsistencyLevel::quorum, .default_timestamp = timestamp}}));
+  ASSERT_OK(write_row({.timestamp = timestamp}));
   change_schema({"ALTER TABLE simulation.t WITH default_time_to_live = 2"});
-  ASSERT_OK(send_request(protocol::PrepareRequest{insert}));
-  simulation.heal_network();
-  simulation.run_for(10s);
-  EXPECT_EQ(count_values("v = 1 AND l CONTAINS 2 AND s CONTAINS 3"), 1U);
-}
-
-TEST_F(AbandonedWriteTest, NewWriteWithAnEarlierTimestampGetsTheDefaultTtl) {
-  const Timestamp timestamp = simulation.run_task(client, [] { return get_wall_microseconds(); });
-  change_schema({"ALTER TABLE simulation.t WITH default_time_to_live = 2"});
-  ASSERT_OK(write_row({.consistency = ConsistencyLevel::any, .timestamp = timestamp}));
-  EXPECT_EQ(count_values(), 1U);
+  ASSERT_OK(write_row({.timestamp = timestamp}));
   simulation.run_for(10s);
   EXPECT_EQ(count_values(), 0U);
 }
 
-TEST_F(AbandonedWriteTest, KnownIssueCopyFromAFastClockGetsALaterDefaultTtl) {
-  const Timestamp timestamp =
-      simulation.run_task(client, [] { return get_wall_microseconds(); }) + to_microseconds(1min);
+TEST_F(AbandonedWriteTest, KnownIssueCopyOfAStockDriverGetsALaterDefaultTtl) {
+  const Timestamp timestamp = simulation.run_task(client, [] { return get_wall_microseconds(); });
   simulation.block_link(client, cluster.get_machine(first_node_));
   ASSERT_FALSE(write_row({.timeout = 100ms, .timestamp = timestamp}));
   ASSERT_OK(send_request(protocol::QueryRequest{

@@ -25,15 +25,7 @@ and the refusal or schema event that tells it. A count for each connection was t
 | State the send time by the server's clock | The allowance for drift would refuse writes for up to 0.3 s after each change |
 | Let the cell without an expiry win a tie | Releases would not converge, and it covers only the TTL |
 
-**The default TTL with stock drivers.** Unlike a `TRUNCATE`, that change leaves the first copy in the table, so a node can recognize the second. Each core notes when it learned a new default TTL.
-A write whose connection is older, and whose protocol timestamp is at most a second later, reads its rows at its own level. Each value that is stored with the same timestamp keeps the stored expiry, and all others get the new TTL.
-So a backfill or a slow client is neither refused nor left without a TTL. The elements of an assigned list are compared without their paths, which differ between copies.
-The first version subtracted the stored partition with `compute_difference`. That works on whole rows, so it would have given the TTL to unrelated cells.
-
-That costs a read for each write of the table for a second, and for up to an hour on an old connection whose timestamps stay earlier. A client that is over a second fast is missed, because covering `purge_margin_s` would add that read for five minutes.
-A read below a quorum can miss the first copy.
-
-**Why stock drivers remain affected by the other changes.** In one run, the network delays a copy with the timestamp T past a `TRUNCATE`. In another, a backfill, or a client
+**Why stock drivers remain affected.** In one run, the network delays a copy with the timestamp T past a `TRUNCATE`. In another, a backfill, or a client
 with a slow clock, sends the same write after the `TRUNCATE`. The node gets the same bytes at the same time. It must discard the first and keep the second.
 
 | Considered | Verdict |
@@ -44,4 +36,8 @@ with a slow clock, sends the same write after the `TRUNCATE`. The node gets the 
 
 With speculative execution or retries of writes, stop the writers or close their connections before such a change.
 
-**Tests.** `AbandonedWriteTest.*`, of which `CopyOfAStockDriverGetsNoLaterDefaultTtl` lost its row. The expected failures are `KnownIssueCopy*`.
+**A failed attempt for the default TTL.** Commit 7481dfbd let a write that might precede the change, by its connection and its protocol timestamp, read its rows and keep the expiry of each equal cell. That passed the case of the delayed copy.
+An independent model then showed a worse loss, which needs no fault: a script raised the default TTL and rewrote the rows with their own write times, and the 200 of 300 rows of the first second expired at the old time.
+Exempting `USING TIMESTAMP` would not help drivers that pass the write time as the protocol timestamp. Such a rewrite and a delayed copy are again the same bytes, so the change was reverted.
+
+**Tests.** `AbandonedWriteTest.*`. The expected failures are `KnownIssueCopy*`.

@@ -56,8 +56,7 @@ Result<> BoundModification::bind_times(Timestamp timestamp, TtlOrigin ttl_origin
   int64_t ttl_seconds = plan_.table->options.default_ttl_seconds;
   if (plan_.using_plan.ttl) {
     ASSIGN_OR_RETURN(const Value ttl, evaluate_term(*plan_.using_plan.ttl, context_));
-    has_own_ttl_ = !ttl.is_unset();
-    if (has_own_ttl_) ttl_seconds = decode_integer(ttl.get_bytes());
+    if (!ttl.is_unset()) ttl_seconds = decode_integer(ttl.get_bytes());
   }
   if (ttl_seconds < 0 || ttl_seconds > kMaxTtlSeconds) {
     return make_invalid_error("TTL {} is not between 0 and {} seconds", ttl_seconds,

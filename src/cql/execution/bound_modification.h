@@ -26,7 +26,6 @@ class BoundModification {
   Result<> bind_values(Timestamp timestamp, TtlOrigin ttl_origin = {});
 
   bool has_ttl() const { return times_.liveness.ttl_seconds != 0; }
-  bool has_default_ttl() const { return has_ttl() && !has_own_ttl_; }
   // Empty if the statement selects no row.
   std::span<const Bytes> get_partition_keys() const { return keys_; }
   // Returns the ranges of the stored rows that encode_partition() needs, as in Slice.
@@ -47,7 +46,6 @@ class BoundModification {
   ListSegmentGenerator& list_segments_;
   std::vector<Value> json_inputs_;
   WriteTimes times_;
-  bool has_own_ttl_ = false;
   BytesList keys_;
   BytesList prefixes_;  // Of the rows to change or delete.
   ExactKeys exact_keys_;

@@ -3,7 +3,6 @@
 #include "cql/execution/batch_log.h"
 #include "cql/execution/cell_collector.h"
 #include "cql/execution/concurrent_read_limiter.h"
-#include "cql/execution/default_ttl_changes.h"
 #include "cql/execution/long_job_runner.h"
 #include "cql/execution/pause_detector.h"
 #include "cql/execution/write_batcher.h"
@@ -41,7 +40,6 @@ struct ExecutionServices {
   UnpagedResultBudget scan_results;
   ConcurrentReadLimiter concurrent_reads{get_max_computed_bytes()};
   BatchLog batch_log{cluster, coordinator, options};
-  DefaultTtlChanges default_ttl_changes{cluster};
   Counter& dead_rows = register_counter(
       "widecore_cql_dead_rows_total",
       "Deleted or expired rows, and deleted ranges, that queries read and did not return.");

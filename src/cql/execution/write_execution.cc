@@ -70,9 +70,6 @@ class WriteSet {
            ConsistencyLevel consistency, std::optional<Timestamp> default_timestamp,
            Response& response)
       : services_(services),
-        session_(session),
-        // A copy that states its schema is refused after any change.
-        send_time_(arrival.schema_change_count == UINT64_MAX ? default_timestamp : std::nullopt),
         time_(services.write_times.estimate_time(arrival, default_timestamp, session.client_clock)),
         ttl_origin_(find_ttl_origin(time_, arrival, services.options.purge_margin)),
         outdated_wall_offset_(find_outdated_wall_offset(time_.assigned_timestamp, arrival)),
@@ -113,8 +110,7 @@ class WriteSet {
   void extend_deadline(Duration duration) { start_time_ += duration; }
   // Whether `plan` needs no read with the current values.
   bool is_blind(const ModificationPlan& plan) const {
-    return !plan.needs_current_lists && bound_values_.get_legacy_values().empty() &&
-           !may_precede_default_ttl(plan);
+    return !plan.needs_current_lists && bound_values_.get_legacy_values().empty();
   }
   // If false, only add_statement() can succeed.
   bool has_verified_time() const { return clock_status_ && !outdated_wall_offset_; }
@@ -125,10 +121,6 @@ class WriteSet {
   Task<Result<>> apply_mutations() { return mutations_.apply_mutations(get_request_options()); }
 
  private:
-  bool may_precede_default_ttl(const ModificationPlan& plan) const {
-    return send_time_ &&
-           services_.default_ttl_changes.may_precede_change(*plan.table, session_, *send_time_);
-  }
   // Sets the timeout, and returns the timestamp if the client has chosen one.
   Result<std::optional<Timestamp>> apply_using_clause(const UsingPlan& using_plan);
   // Errors: overloaded: `time_` is too imprecise to give the write a timestamp or an expiry.
@@ -182,8 +174,6 @@ class WriteSet {
   }
 
   ExecutionServices& services_;
-  const Session& session_;
-  const std::optional<Timestamp> send_time_;  // By the client's clock.
   ValueArena arena_;
   const WriteTime time_;
   const TtlOrigin ttl_origin_;
@@ -360,27 +350,18 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   CO_ASSIGN_OR_RETURN(
       const LegacyKeys legacy_keys,
       evaluate_legacy_keys(*plan.table, plan.restrictions, keys, bound_values_, context_));
-  const bool may_be_stored = modification.has_default_ttl() && may_precede_default_ttl(plan);
-  replication::RequestOptions read_options = get_request_options();
-  if (!plan.needs_current_lists && read_options.consistency == ConsistencyLevel::any) {
-    read_options.consistency = ConsistencyLevel::one;
-  }
   for (const Bytes key : keys) {
     CO_ASSIGN_OR_RETURN(
         const WriteTargets targets,
         co_await select_targets(plan, replica_map, key, command.slice.ranges, legacy_keys));
     ByteBuffer current;
-    for (size_t index = 0;
-         (plan.needs_current_lists || may_be_stored) && index < targets.keys.size(); ++index) {
+    for (size_t index = 0; plan.needs_current_lists && index < targets.keys.size(); ++index) {
       command.key = make_partition_key(plan, targets.keys[index]);
-      Result<> status = co_await read_whole_slice(replica_map, command, read_options, current);
-      if (status) continue;
-      status.error().outcome = WriteOutcome::not_applied;
-      co_return status;
+      CO_RETURN_IF_ERROR(
+          co_await read_whole_slice(replica_map, command, get_request_options(), current));
     }
     CO_ASSIGN_OR_RETURN(Bytes partition,
                         modification.encode_partition(mutations_.get_remaining_bytes(), current));
-    if (may_be_stored) partition = arena_.store_buffer(copy_stored_expiries(partition, current));
     // A scan does not merge the two partitions, so it would show an outdated write.
     if (!parse_partition(targets.dead_legacy_partition).is_empty()) {
       partition = arena_.store_buffer(
@@ -452,7 +433,7 @@ Task<Result<>> WriteSet::read_whole_slice(const ReplicaMap& replica_map, ReadCom
     }
     command.slice.ranges = unread_ranges;
   }
-  co_return make_invalid_error("the rows that the write must read exceed {} bytes",
+  co_return make_invalid_error("the rows that a list operation reads exceed {} bytes",
                                services_.options.max_write_bytes);
 }
 
