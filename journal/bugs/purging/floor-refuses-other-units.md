@@ -7,13 +7,15 @@ One expired insert with a default timestamp, as from `cqlsh`, made it refuse all
 
 **Cause.** The bound of the floor was `now - max_write_age_seconds` in microseconds, which bounds nothing in a coarser unit.
 
-**Fix.** `FloorCandidates` infers the unit of each statistics bucket from its magnitude, and scales the bound. It takes the coarsest unit of the buckets that have the same or a later purge time, so a stray timestamp is measured in the unit of the writes that followed it.
+**Fix.** `FloorCandidates` infers the unit of each statistics bucket from its magnitude, and scales the bound. A bucket in a finer unit than most of the table's bytes is measured in the unit of those, so a stray timestamp looks like a future one.
 A floor that rises less is always safe: it only keeps tombstones.
+
+The first version took the coarsest unit among the buckets with a later purge time. A further model showed that one row with `USING TIMESTAMP 1` and a TTL of a year then stopped all purging for that year.
 
 Rejected on paper: to raise no floor outside microseconds keeps the keys of such tables for ever. To keep the floor below the lowest live timestamp lets one row without a TTL stop all purging.
 
 **Cost.** Tombstones with timestamps in seconds or milliseconds now wait for `max_write_age_seconds` like the others. Those with version numbers from about 1.8 billion to 100 billion look like future seconds, and stay.
 
-**What remains.** A stray timestamp still raises the floor if no deletion or expiring value has followed it on its core, and version numbers above 10^9 can look like past times.
+**What remains.** A stray timestamp still raises the floor if its bucket has most of the table's deletions and expiring values on its core, and version numbers above 10^9 can look like past times.
 
 **Tests.** `TimestampFloorTest.WriteAgeAppliesToTimestampsInMilliseconds`, `StrayTimestampTest`.

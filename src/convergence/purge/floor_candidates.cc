@@ -14,22 +14,17 @@ size_t FloorCandidates::get_unit_index(Timestamp timestamp) {
 
 void FloorCandidates::record_units(const storage::PurgeStatistics& statistics) {
   for (const storage::TombstoneBucket& bucket : statistics.tombstone_buckets) {
-    uint64_t& purge_time = latest_purge_times_[get_unit_index(bucket.max_timestamp)];
-    purge_time = std::max(purge_time, bucket.max_time);
+    unit_sizes_[get_unit_index(bucket.max_timestamp)] += bucket.size;
   }
 }
 
 Timestamp FloorCandidates::find_floor(const storage::PurgeStatistics& statistics) const {
+  const size_t main_unit_index = std::ranges::max_element(unit_sizes_) - unit_sizes_.begin();
   Timestamp floor = kMissingTimestamp;
   for (const storage::TombstoneBucket& bucket : statistics.tombstone_buckets) {
     if (bucket.max_time >= horizon_) continue;
-    // The coarsest unit in use since this bucket applies. So a stray timestamp in a finer unit,
-    // such as the default of cqlsh, raises no floor above the writes that followed it.
-    size_t unit_index = 0;
-    while (unit_index < get_unit_index(bucket.max_timestamp) &&
-           latest_purge_times_[unit_index] < bucket.max_time) {
-      ++unit_index;
-    }
+    // A stray timestamp in a finer unit, such as the default of cqlsh, must not raise the floor.
+    const size_t unit_index = std::min(main_unit_index, get_unit_index(bucket.max_timestamp));
     if (bucket.max_timestamp <= max_seconds_ * kTicksPerSecond[unit_index]) {
       floor = std::max(floor, bucket.max_timestamp);
     }

@@ -28,8 +28,8 @@ class FloorCandidates {
 
   const WallSeconds horizon_;
   const int64_t max_seconds_;
-  // For each unit, the latest purge time of a bucket with such timestamps.
-  std::array<uint64_t, kTicksPerSecond.size()> latest_purge_times_{};
+  // For each unit, the bytes of the buckets with such timestamps.
+  std::array<uint64_t, kTicksPerSecond.size()> unit_sizes_{};
 };
 
 }  // namespace widecore::convergence

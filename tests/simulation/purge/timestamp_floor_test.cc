@@ -143,19 +143,33 @@ TEST_F(TimestampFloorTest, WriteAgeAppliesToTimestampsInMilliseconds) {
   EXPECT_THAT(select_values("b"), ElementsAre("value"));
 }
 
-// The parameter divides a time in microseconds to give the table's timestamps.
-class StrayTimestampTest : public TimestampFloorTest,
-                           public testing::WithParamInterface<int64_t> {};
+// The parameter divides a time in microseconds to give a timestamp in another unit.
+class StrayTimestampTest : public TimestampFloorTest, public testing::WithParamInterface<int64_t> {
+ protected:
+  void insert_lasting_row(int row, Timestamp timestamp) {
+    write_to_all(fmt::format(
+        "INSERT INTO t (k, c, v) VALUES ('a', {}, 'x') USING TTL 86400 AND TIMESTAMP {}", row,
+        timestamp));
+  }
+};
 
 TEST_P(StrayTimestampTest, DoesNotRefuseTheTimestampsThatFollowedIt) {
   write_to_all(format_insert("a", get_time()) + " AND TTL 1");
-  write_to_all(
-      fmt::format("INSERT INTO t (k, c, v) VALUES ('a', 1, 'x') USING TTL 86400 AND TIMESTAMP {}",
-                  get_time() / GetParam()));
+  for (int row = 1; row <= 5; ++row) insert_lasting_row(row, get_time() / GetParam());
   simulation.run_for(3s);
   try_purge();
   write_to_all(format_insert("b", get_time() / GetParam()));
   EXPECT_THAT(select_values("b"), ElementsAre("value"));
+}
+
+TEST_P(StrayTimestampTest, InACoarserUnitDoesNotStopPurging) {
+  insert_lasting_row(0, get_time() / GetParam());
+  for (int row = 1; row <= 20; ++row) {
+    write_to_all(fmt::format("DELETE FROM t WHERE k = 'a' AND c = {}", row));
+  }
+  simulation.run_for(3s);
+  try_purge();
+  EXPECT_GE(get_floor(), start_time_);
 }
 
 INSTANTIATE_TEST_SUITE_P(Units, StrayTimestampTest,
