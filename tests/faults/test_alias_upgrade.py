@@ -1,27 +1,35 @@
 """An alias that has two tables during the upgrade from 0.4.0."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 from cassandra import InvalidRequest
+from cassandra.cluster import Session
 
-from harness.cluster import ClusterOptions, create_keyspace, select_rows
+from harness.cluster import ClusterOptions, LocalCluster, create_keyspace, select_rows
+from harness.known_issues import assert_promise, expect_failure
 from harness.releases import run_release_cluster, upgrade_all_nodes
+
+
+def drop_column_from_read_table(cluster: LocalCluster) -> Session:
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    for text in (
+        "CREATE TABLE ks.monday (k int PRIMARY KEY, v int, old int)",
+        "CREATE TABLE ks.tuesday (k int PRIMARY KEY, v int, old int)",
+        "CREATE ALIAS ks.features FOR monday ALSO WRITE tuesday",
+        "INSERT INTO ks.features (k, v, old) VALUES (1, 1, 42)",
+        "ALTER ALIAS ks.features FOR tuesday ALSO WRITE monday",
+        "ALTER TABLE ks.tuesday DROP old",
+    ):
+        session.execute(text)
+    return session
 
 
 def test_column_dropped_before_the_upgrade_does_not_return(tmp_path: Path) -> None:
     with run_release_cluster("0.4.0", tmp_path, ClusterOptions(1, 1, "128M")) as cluster:
-        session = cluster.open_session()
-        create_keyspace(session, "ks", replication_factor=1)
-        for text in (
-            "CREATE TABLE ks.monday (k int PRIMARY KEY, v int, old int)",
-            "CREATE TABLE ks.tuesday (k int PRIMARY KEY, v int, old int)",
-            "CREATE ALIAS ks.features FOR monday ALSO WRITE tuesday",
-            "INSERT INTO ks.features (k, v, old) VALUES (1, 1, 42)",
-            "ALTER ALIAS ks.features FOR tuesday ALSO WRITE monday",
-            "ALTER TABLE ks.tuesday DROP old",
-        ):
-            session.execute(text)
+        drop_column_from_read_table(cluster)
         upgrade_all_nodes(cluster)
         session = cluster.open_session()
         with pytest.raises(InvalidRequest, match="still has the values"):
@@ -34,3 +42,15 @@ def test_column_dropped_before_the_upgrade_does_not_return(tmp_path: Path) -> No
         ):
             session.execute(text)
         assert select_rows(session, "SELECT v, old FROM ks.features") == [(1, None)]
+
+
+@expect_failure("the read table has the name again, so the upgrade marks no column as outdated")
+def test_column_added_again_before_the_upgrade_has_no_old_values(tmp_path: Path) -> None:
+    with run_release_cluster("0.4.0", tmp_path, ClusterOptions(1, 1, "128M")) as cluster:
+        drop_column_from_read_table(cluster).execute("ALTER TABLE ks.tuesday ADD old int")
+        upgrade_all_nodes(cluster)
+        session = cluster.open_session()
+        with suppress(InvalidRequest):
+            session.execute("ALTER ALIAS ks.features FOR monday ALSO WRITE tuesday")
+        rows = select_rows(session, "SELECT old FROM ks.features")
+        assert_promise(rows == [(None,)], f"the dropped column has {rows}")

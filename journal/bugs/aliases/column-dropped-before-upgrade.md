@@ -12,3 +12,6 @@ The raise of the feature level marks both kinds, if the read table has ever lost
 **Cost.** In such an alias, a column whose addition spans the upgrade must be dropped and added again in the other tables. A column that returns before the level is raised still has the defect of 0.4.0.
 
 **Test.** `test_column_dropped_before_the_upgrade_does_not_return`.
+
+**Still open.** A further model dropped the column and added it again, both under 0.4.0. The read table then has the name, so nothing is marked. Marking every column that is newer than a gap in the ids would stop switches of correct aliases, and was not built.
+The expected failure is `test_column_added_again_before_the_upgrade_has_no_old_values`.
