@@ -91,20 +91,28 @@ class Connection {
       send_history();
   }
 
-  void expedite_output(MonotonicTime deadline = {}) {
-    if (!is_output_held_) socket_.expedite_output(deadline);
+  // Both end the send interval at `deadline`, unless the network is congested.
+  void expedite_calls(MonotonicTime deadline = {}) {
+    if (!is_output_held_) socket_.expedite_output(std::max(deadline, min_call_send_time_));
+  }
+  void expedite_responses(MonotonicTime deadline = {}) {
+    if (!is_output_held_) socket_.expedite_output(std::max(deadline, min_response_send_time_));
   }
   // When a frame for which a read waits is sent. Writes wait longer, so that they can share the
   // send of such a frame.
   MonotonicTime get_read_send_time() const {
     if (is_output_held_) return {};
-    return socket_.get_last_send_time() + scale_batching_interval(context_.read_send_interval);
+    return std::max(
+        min_response_send_time_,
+        socket_.get_last_send_time() + scale_batching_interval(context_.read_send_interval));
   }
 
   // Sends a ping, unless one is unanswered. Any input answers it.
   void send_ping();
+  // It excludes the time for which a congested network may make both sides hold their frames.
   Duration get_unanswered_ping_time() const {
-    return ping_time_ ? get_cached_time() - *ping_time_ : Duration::zero();
+    if (!ping_time_) return {};
+    return std::max(get_cached_time() - *ping_time_ - 2 * congestion_interval_, Duration::zero());
   }
 
   // Makes `call` pending and returns its id.
@@ -141,6 +149,9 @@ class Connection {
   void dispatch_request(const Frame& frame);
   void complete_call(const Frame& frame);
   void handle_acceptance(Bytes payload);
+  void start_link_timing(bool is_initiator);
+  Duration prepare_socket_send(ByteBuffer& output);
+  void handle_timing(Duration remote_hold_time);
   void send_address_versions();
   void send_history();
   void handle_history(Bytes payload);
@@ -168,6 +179,14 @@ class Connection {
   std::optional<Error> close_reason_;
   std::vector<CallSlot> slots_;
   std::vector<uint32_t> free_slot_indexes_;
+
+  // The two sides pass one `timing` frame back and forth, on sends that leave anyway.
+  std::optional<MonotonicTime> timing_receive_time_;  // Set while this side has the frame.
+  std::optional<MonotonicTime> timing_send_time_;
+  // As of the last send. See LinkDelay.
+  Duration congestion_interval_{};
+  MonotonicTime min_call_send_time_;
+  MonotonicTime min_response_send_time_;
 
   uint64_t sent_address_revision_ = 0;
   LogHistory remote_history_;

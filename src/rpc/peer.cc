@@ -63,6 +63,7 @@ void Peer::change_address(const SocketAddress& address) {
   close_all_connections({ErrorCode::connection_failed, "the peer has changed its address"});
   endpoint_.address = address;
   ++move_count_;
+  link_delay_ = {};
   reconnect_delay_ = {};
   reconnect_time_ = {};
   has_connect_timed_out_ = has_silence_timed_out_ = false;

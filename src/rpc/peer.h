@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rpc/connection.h"
+#include "rpc/link_delay.h"
 
 namespace widecore::rpc {
 
@@ -53,7 +54,7 @@ class Peer {
     const uint64_t call_id = active_->register_call(call);
     if (active_->send_frame({FrameKind::call, verb.id, call_id}, append_payload)) [[likely]] {
       if (verb.scheduling_class == SchedulingClass::read) {
-        active_->expedite_output(active_->get_read_send_time());
+        active_->expedite_calls(active_->get_read_send_time());
       }
       return SendStatus::queued;
     }
@@ -76,8 +77,10 @@ class Peer {
                ? SendStatus::queued
                : SendStatus::too_large;
   }
-  // Sends the frame that was just queued without waiting for the batching interval.
-  void expedite_output() { active_->expedite_output(); }
+  // Sends the frame that was just queued without waiting for the batching interval of a busy core.
+  void expedite_output() { active_->expedite_calls(); }
+  // Only the foreground lane has samples.
+  const LinkDelay& get_link_delay() const { return link_delay_; }
   MonotonicTime get_read_send_time() const {
     return active_ == nullptr ? MonotonicTime() : active_->get_read_send_time();
   }
@@ -132,6 +135,7 @@ class Peer {
   Connection* inbound_ = nullptr;
   Connection* active_ = nullptr;
   uint64_t inbound_remote_id_ = 0;
+  LinkDelay link_delay_;
   Duration reconnect_delay_{};
   MonotonicTime reconnect_time_;
   Error connect_error_;
@@ -158,14 +162,14 @@ class Responder {
       send_error(peer_->describe_send_failure(SendStatus::too_large));
     }
     if (get_scheduling_class() == SchedulingClass::read) {
-      connection->expedite_output(connection->get_read_send_time());
+      connection->expedite_responses(connection->get_read_send_time());
     }
   }
   void send_error(const Error& error) const;
-  // Sends the response that was just queued without waiting for the batching interval.
+  // Like Peer::expedite_output(), for the response that was just queued.
   void expedite_output() const {
     if (Connection* connection = peer_->find_connection(connection_id_))
-      connection->expedite_output();
+      connection->expedite_responses();
   }
 
  private:

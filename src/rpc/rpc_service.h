@@ -109,6 +109,9 @@ class RpcService {
 
   // A tree lookup: hot paths keep the reference.
   Peer& get_peer(const Endpoint& endpoint, Lane lane);
+  // The lower median of LinkDelay::get_queueing_delay() over this core's recently used links, so
+  // one slow peer does not raise it. It visits all peers.
+  Duration get_network_queueing_delay() const;
   // Discards what is in transit to and from all cores of a node on one lane.
   void close_connections(const Endpoint& node, Lane lane);
   // Each verb has at most one handler, for both calls and one-way messages.
@@ -144,6 +147,7 @@ class RpcService {
   }
 
   void ban_superseded_hosts();
+  Duration get_max_congestion_interval() const;
   Task<> accept_connections(Listener listener);
   Task<> route_connection(AcceptedConnection connection,
                           std::unique_ptr<security::ConnectionLimiter::Slot> slot);

@@ -10,7 +10,8 @@
 namespace widecore::rpc {
 
 inline constexpr uint16_t kProtocolVersion = 8;
-inline constexpr uint16_t kMinProtocolVersion = 6;  // Release 0.3.0.
+inline constexpr uint16_t kMinProtocolVersion = 6;     // Release 0.3.0.
+inline constexpr uint16_t kTimingProtocolVersion = 8;  // The first with FrameKind::timing.
 inline constexpr size_t kPreambleSize = 128;
 inline constexpr size_t kFrameHeaderSize = 18;
 inline constexpr size_t kMaxPayloadSize = 128_MiB;
@@ -70,7 +71,8 @@ enum class FrameKind : uint8_t {
   reject,
   challenge,
   proof,
-  history
+  history,
+  timing
 };
 
 struct Frame {

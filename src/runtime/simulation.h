@@ -172,6 +172,10 @@ class Simulation {
   // All that `machine` sends then shares one FIFO queue of this rate, which drops nothing. The
   // default of 0 is unlimited.
   void set_send_bandwidth(const SimulatedMachine& machine, double bytes_per_second);
+  // Limits the same queue by its packets. A send of more than 1,448 bytes counts as several.
+  void set_send_packet_rate(const SimulatedMachine& machine, double packets_per_second);
+  // It includes no acknowledgements of TCP.
+  uint64_t get_sent_packet_count(const SimulatedMachine& machine) const;
   // Removes all blocks and link delays.
   void heal_network();
   // Resets the connections between the two machines; data in flight is lost.

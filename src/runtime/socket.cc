@@ -129,6 +129,10 @@ void Socket::set_batching_intervals(BatchingIntervals intervals) {
   stream_->set_batching_intervals(intervals);
 }
 
+void Socket::set_send_hook(std::function<Duration(ByteBuffer& output)> hook) {
+  stream_->send_hook_ = std::move(hook);
+}
+
 void Socket::set_read_ahead_switch(const bool& is_disabled) {
   stream_->set_read_ahead_switch(is_disabled);
 }

@@ -114,6 +114,9 @@ class Socket {
 
   // Call it before the first wait_for_input(). By default both intervals are zero.
   void set_batching_intervals(BatchingIntervals intervals);
+  // `hook` runs before each send, and may append to its bytes. It returns a lower bound of the send
+  // interval that starts then, which does not depend on the load.
+  void set_send_hook(std::function<Duration(ByteBuffer& output)> hook);
   // While `is_disabled` is true, the socket receives only while its reader waits, and the kernel
   // buffers the rest. The flag must outlive the socket.
   void set_read_ahead_switch(const bool& is_disabled);

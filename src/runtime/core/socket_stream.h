@@ -123,6 +123,7 @@ class SocketStream : public ListNode {
   ConditionVariable output_drained_;
 
   BatchingIntervals intervals_;
+  std::function<Duration(ByteBuffer&)> send_hook_;
   MonotonicTime last_send_time_;
   MonotonicTime next_send_time_;
   MonotonicTime last_receive_time_;

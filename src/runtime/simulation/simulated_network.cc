@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kWindowBytes = 256_KiB;
 constexpr double kSplitProbability = 0.1;
 constexpr size_t kPacketHeaderBytes = 66;  // Ethernet, IPv4 and TCP.
+constexpr size_t kMaxSegmentBytes = 1448;
 
 EndpointPointer share_endpoint(SimulatedEndpoint& endpoint) {
   return {endpoint.connection.lock(), &endpoint};
@@ -49,9 +50,13 @@ bool is_loopback(const IpAddress& address) { return !address.is_ipv6 && address.
 }  // namespace
 
 Duration SimulatedHost::SendQueue::enqueue_packet(size_t payload_bytes, MonotonicTime now) {
-  if (bytes_per_second == 0) return {};
-  const std::chrono::duration<double> transmission_time((kPacketHeaderBytes + payload_bytes) /
-                                                        bytes_per_second);
+  const size_t segment_count =
+      std::max<size_t>(1, (payload_bytes + kMaxSegmentBytes - 1) / kMaxSegmentBytes);
+  packet_count += segment_count;
+  if (bytes_per_second == 0 && packets_per_second == 0) return {};
+  const std::chrono::duration<double> transmission_time(
+      std::max(bytes_per_second == 0 ? 0 : (kPacketHeaderBytes + payload_bytes) / bytes_per_second,
+               packets_per_second == 0 ? 0 : segment_count / packets_per_second));
   drain_time = std::max(drain_time, now) + std::chrono::duration_cast<Duration>(transmission_time);
   return drain_time - now;
 }

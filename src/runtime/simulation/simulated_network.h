@@ -65,7 +65,9 @@ struct SimulatedHost {
     // Returns the time from `now` until the packet has left.
     Duration enqueue_packet(size_t payload_bytes, MonotonicTime now);
 
-    double bytes_per_second = 0;  // 0: unlimited.
+    double bytes_per_second = 0;    // 0: unlimited.
+    double packets_per_second = 0;  // 0: unlimited.
+    uint64_t packet_count = 0;
     MonotonicTime drain_time;
   };
 

@@ -209,6 +209,14 @@ void Simulation::set_send_bandwidth(const SimulatedMachine& machine, double byte
   network_->get_host(machine.get_address()).send_queue.bytes_per_second = bytes_per_second;
 }
 
+void Simulation::set_send_packet_rate(const SimulatedMachine& machine, double packets_per_second) {
+  network_->get_host(machine.get_address()).send_queue.packets_per_second = packets_per_second;
+}
+
+uint64_t Simulation::get_sent_packet_count(const SimulatedMachine& machine) const {
+  return network_->get_host(machine.get_address()).send_queue.packet_count;
+}
+
 void Simulation::heal_network() { network_->heal_links(); }
 
 void Simulation::reset_connections(const SimulatedMachine& first, const SimulatedMachine& second) {

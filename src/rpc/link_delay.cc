@@ -1,0 +1,58 @@
+#include "rpc/link_delay.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace widecore::rpc {
+namespace {
+
+// A longer route counts as a queue for up to two periods, and so does a queue that never drains.
+constexpr Duration kBasePeriod = 5min;
+// A round trip includes the wait for the loops of two busy cores. A link also tolerates a queueing
+// delay of its base round trip, so the jitter of a long path starts no batching.
+constexpr Duration kMinToleratedDelay = 1ms;
+// A request passes the queue in two round trips, but waits for only half an interval on average.
+constexpr int kIntervalPerDelay = 2;
+// A queue integrates the excess of packets, so an interval that fell as fast as the delay would
+// oscillate. It rises by this part of the difference with each sample, and decays slowly.
+constexpr int kIncreaseDivisor = 4;
+constexpr Duration kIntervalHalfLife = 350ms;
+constexpr Duration kMinCongestionInterval = 200us;
+
+}  // namespace
+
+void LinkDelay::record_round_trip(Duration round_trip, MonotonicTime now) {
+  if (!has_recent_sample(now)) samples_.fill(std::min(round_trip, get_base_round_trip()));
+  samples_[next_sample_index_++ % kWindowSize] = round_trip;
+  // The second smallest sample is high only if the queue stands, and one error cannot lower it.
+  auto sorted_samples = samples_;
+  std::ranges::nth_element(sorted_samples, sorted_samples.begin() + 1);
+  const Duration standing_round_trip = sorted_samples[1];
+
+  if (now >= period_end_time_) {
+    previous_minimum_ = std::exchange(period_minimum_, Duration::max());
+    period_end_time_ = now + kBasePeriod;
+  }
+  period_minimum_ = std::min(period_minimum_, standing_round_trip);
+  const Duration base_round_trip = get_base_round_trip();
+  queueing_delay_ = standing_round_trip - base_round_trip;
+
+  const Duration target =
+      kIntervalPerDelay * (queueing_delay_ - std::max(base_round_trip, kMinToleratedDelay));
+  const Duration interval = get_congestion_interval(now);
+  const Duration increase = std::max(target - interval, Duration::zero()) / kIncreaseDivisor;
+  congestion_interval_ = std::min(interval + increase, kMaxCongestionInterval);
+  sample_time_ = now;
+}
+
+Duration LinkDelay::get_congestion_interval(MonotonicTime now) const {
+  if (congestion_interval_ == Duration::zero()) [[likely]]
+    return {};
+  const auto interval = std::chrono::duration_cast<Duration>(
+      congestion_interval_ *
+      std::exp2(to_seconds(sample_time_ - now) / to_seconds(kIntervalHalfLife)));
+  return interval < kMinCongestionInterval ? Duration::zero() : interval;
+}
+
+}  // namespace widecore::rpc
