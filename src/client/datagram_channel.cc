@@ -7,8 +7,12 @@
 namespace widecore::client {
 namespace {
 
-// After this long without a response, the server is asked whether the request was lost.
-constexpr Duration kResponseTimeout = 20ms;
+// After this long without a response, the server is asked whether the request was lost. The timeout
+// follows the session's latency, because TCP would add an acknowledgement to each lookup just when
+// the network is short of packets. TCP itself repeats a segment after the maximum.
+constexpr Duration kMinResponseTimeout = 20ms;
+constexpr Duration kMaxResponseTimeout = 200ms;
+constexpr int kTimeoutPerTailLatency = 4;
 // After a timeout, a refusal or an unanswered probe, the connection carries all requests for a
 // while. A congested network or an overloaded server thus gets the flow control of TCP.
 constexpr Duration kMinBackoffDelay = 100ms;
@@ -96,7 +100,7 @@ bool DatagramChannel::try_send_lookup(Bytes frame, int16_t stream, MonotonicTime
   protocol::append_frame_copy(request.frame, stream, frame);
   request.sequence = send_message(request.frame);
   if (request.sequence % kStableRequestCount == 0) backoff_delay_ = kMinBackoffDelay;
-  if (!timeout_timer_.is_armed()) timeout_timer_.arm_at(now + kResponseTimeout);
+  if (!timeout_timer_.is_armed()) timeout_timer_.arm_at(now + kMinResponseTimeout);
   return true;
 }
 
@@ -158,6 +162,7 @@ void DatagramChannel::handle_fragment(const protocol::Fragment& fragment) {
   const std::optional<protocol::FrameHeader> header =
       protocol::parse_whole_frame(*message, protocol::kResponseVersion);
   if (!header || header->stream != request->stream) return;
+  shared_->latency.record_sample(get_cached_time() - request->send_time, get_cached_time());
   // It owns the bytes of `message`.
   const protocol::FragmentAssembler response = std::move(request->response);
   remove_request(request);
@@ -177,7 +182,10 @@ void DatagramChannel::remove_request(std::vector<PendingRequest>::iterator reque
 void DatagramChannel::check_timeout() {
   if (pending_requests_.empty()) return;
   const MonotonicTime now = get_cached_time();
-  const MonotonicTime deadline = pending_requests_.front().send_time + kResponseTimeout;
+  const MonotonicTime deadline =
+      pending_requests_.front().send_time +
+      std::clamp(kTimeoutPerTailLatency * shared_->latency.get_tail_latency(now),
+                 kMinResponseTimeout, kMaxResponseTimeout);
   if (now < deadline) return timeout_timer_.arm_at(deadline);
   back_off(now);
   request_grant();

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "protocol/datagram.h"
+#include "runtime/scheduling/latency_tracker.h"
 
 // The client's side of the datagram extension. See docs/internals/datagrams.md.
 namespace widecore::client {
@@ -25,6 +26,7 @@ class DatagramSocketPool {
     // Limits the responses in transit to what the kernel can buffer.
     size_t free_request_count = 0;
     absl::flat_hash_map<uint64_t, DatagramChannel*> channels_by_token;
+    LatencyTracker latency;  // One channel alone may have too few responses to estimate it.
     ByteBuffer request_buffer;
     ByteBuffer response_buffer;
   };

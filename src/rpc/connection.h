@@ -102,9 +102,7 @@ class Connection {
   // send of such a frame.
   MonotonicTime get_read_send_time() const {
     if (is_output_held_) return {};
-    return std::max(
-        min_response_send_time_,
-        socket_.get_last_send_time() + scale_batching_interval(context_.read_send_interval));
+    return socket_.get_last_send_time() + scale_batching_interval(context_.read_send_interval);
   }
 
   // Sends a ping, unless one is unanswered. Any input answers it.

@@ -107,6 +107,8 @@ struct Context {
       register_counter("widecore_rpc_received_bytes_total", "Bytes of valid frames received.");
   Counter& congested_sends = register_counter("widecore_rpc_congested_sends_total",
                                               "Calls and messages refused by a full send queue.");
+  Counter& paced_sends = register_counter("widecore_rpc_paced_sends_total",
+                                          "Sends that started a congestion interval.");
   Counter& connection_failures =
       register_counter("widecore_rpc_connection_failures_total",
                        "Connection attempts that failed or were rejected.");
