@@ -20,13 +20,14 @@ struct CoverageProbe {
   std::optional<FaultKind> fault_kind = {};
 };
 
-inline constexpr std::array<CoverageProbe, 21> kCoverageProbes = {{
+inline constexpr std::array<CoverageProbe, 22> kCoverageProbes = {{
     {"local tracked reads", "widecore_coordinator_reads_total", "tracked_local"},
     {"remote tracked reads", "widecore_coordinator_reads_total", "tracked_remote"},
     {"hedges", "widecore_coordinator_hedges_total"},
     {"parts of multi-partition reads", "widecore_coordinator_multi_read_parts_total"},
     {"coalesced reads", "widecore_coordinator_coalesced_reads_total"},
     {"datagram reads", "widecore_cql_datagram_requests_total"},
+    {"paced sends", "widecore_rpc_paced_sends_total"},
     {"read repairs", "widecore_coordinator_read_repairs_total"},
     {"read views", "widecore_coordinator_read_views_total"},
     {"read repair copies",

@@ -1,0 +1,82 @@
+#include "rpc/link_delay.h"
+
+#include <gtest/gtest.h>
+
+namespace widecore::rpc {
+namespace {
+
+class LinkDelayTest : public testing::Test {
+ protected:
+  void record_samples(Duration round_trip, int sample_count) {
+    for (int index = 0; index < sample_count; ++index) {
+      now += round_trip + 8ms;
+      link.record_round_trip(round_trip, now);
+    }
+  }
+  void record_for(Duration round_trip, Duration duration) {
+    record_samples(round_trip, static_cast<int>(duration / (round_trip + 8ms)));
+  }
+  Duration get_interval() const { return link.get_congestion_interval(now); }
+
+  MonotonicTime now{1h};
+  LinkDelay link;
+};
+
+TEST_F(LinkDelayTest, IntervalFollowsStandingQueue) {
+  record_for(100us, 1s);
+  record_for(1ms, 1s);
+  EXPECT_EQ(get_interval(), 0ms);
+  record_for(3100us, 1s);
+  EXPECT_EQ(link.get_queueing_delay(now), 3ms);
+  EXPECT_GT(get_interval(), 3ms);
+  EXPECT_LE(get_interval(), 4ms);
+  record_for(100ms, 1s);
+  EXPECT_EQ(get_interval(), LinkDelay::kMaxCongestionInterval);
+}
+
+TEST_F(LinkDelayTest, IntervalEndsWithQueueOrTraffic) {
+  record_for(100us, 1s);
+  record_for(20ms, 1s);
+  EXPECT_EQ(link.get_congestion_interval(now + 2s), 0ms);
+  EXPECT_EQ(link.get_queueing_delay(now + 1s), 0ms);
+  record_samples(100us, 2);
+  EXPECT_EQ(link.get_queueing_delay(now), 0ms);
+  record_for(100us, 2s);
+  EXPECT_EQ(get_interval(), 0ms);
+}
+
+TEST_F(LinkDelayTest, SamplesBeforeIdlePeriodAreDiscarded) {
+  record_for(100us, 1s);
+  record_for(20ms, 1s);
+  now += 10s;
+  record_samples(100us, 1);
+  EXPECT_EQ(get_interval(), 0ms);
+}
+
+TEST_F(LinkDelayTest, PausesStartNoInterval) {
+  record_for(100us, 1s);
+  for (const Duration pause : {5ms, 200ms, 5000ms}) {
+    record_samples(pause, 4);
+    EXPECT_EQ(get_interval(), 0ms);
+    record_samples(100us, 2);
+    EXPECT_EQ(get_interval(), 0ms);
+  }
+}
+
+TEST_F(LinkDelayTest, LongPathToleratesDelayOfItsRoundTrip) {
+  record_for(40ms, 1s);
+  record_samples(0ms, 1);
+  record_for(79ms, 5s);
+  EXPECT_EQ(get_interval(), 0ms);
+}
+
+TEST_F(LinkDelayTest, LongerRouteBecomesBase) {
+  record_for(100us, 1s);
+  record_for(5ms, 5min);
+  EXPECT_GT(get_interval(), 0ms);
+  record_for(5ms, 5min + 2s);
+  EXPECT_EQ(get_interval(), 0ms);
+}
+
+}  // namespace
+}  // namespace widecore::rpc
