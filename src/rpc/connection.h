@@ -133,6 +133,8 @@ class Connection {
   }
 
  private:
+  static constexpr uint32_t kNoTimestamp = 0;
+
   struct CallSlot {
     Call* call = nullptr;
     uint32_t generation = 0;  // Distinguishes a late response from one to the slot's next call.
@@ -147,9 +149,10 @@ class Connection {
   void dispatch_request(const Frame& frame);
   void complete_call(const Frame& frame);
   void handle_acceptance(Bytes payload);
-  void start_link_timing(bool is_initiator);
+  void start_link_timing();
   Duration prepare_socket_send(ByteBuffer& output);
-  void handle_timing(Duration remote_hold_time);
+  void append_timing(ByteBuffer& output);
+  void handle_timing(const Frame& frame);
   void send_address_versions();
   void send_history();
   void handle_history(Bytes payload);
@@ -178,9 +181,11 @@ class Connection {
   std::vector<CallSlot> slots_;
   std::vector<uint32_t> free_slot_indexes_;
 
-  // The two sides pass one `timing` frame back and forth, on sends that leave anyway.
-  std::optional<MonotonicTime> timing_receive_time_;  // Set while this side has the frame.
-  std::optional<MonotonicTime> timing_send_time_;
+  // A `timing` frame joins a send that leaves anyway. It has a timestamp, and echoes the peer's
+  // latest one once, plus the time for which that was held here.
+  MonotonicTime next_timing_time_;
+  uint32_t remote_timestamp_ = kNoTimestamp;
+  MonotonicTime remote_timestamp_arrival_time_;
   // As of the last send. See LinkDelay.
   Duration congestion_interval_{};
   MonotonicTime min_call_send_time_;

@@ -24,7 +24,11 @@ constexpr Duration kMinCongestionInterval = 200us;
 
 void LinkDelay::record_round_trip(Duration round_trip, MonotonicTime now) {
   if (!has_recent_sample(now)) samples_.fill(std::min(round_trip, get_base_round_trip()));
-  samples_[next_sample_index_++ % kWindowSize] = round_trip;
+  // The backlog of a pause yields many samples, which overlap in time and fall. They count as one.
+  // Those of a growing queue overlap too, but rise, and must not wait for each other.
+  if (now - round_trip < sample_time_ && round_trip <= samples_[last_sample_index_]) return;
+  last_sample_index_ = (last_sample_index_ + 1) % kWindowSize;
+  samples_[last_sample_index_] = round_trip;
   // The second smallest sample is high only if the queue stands, and one error cannot lower it.
   auto sorted_samples = samples_;
   std::ranges::nth_element(sorted_samples, sorted_samples.begin() + 1);

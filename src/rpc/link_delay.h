@@ -12,8 +12,7 @@ class LinkDelay {
  public:
   static constexpr Duration kMaxCongestionInterval = 8ms;
 
-  // `round_trip` must exclude the time for which either side held its frame back. Samples must not
-  // overlap in time, so that a pause of either process affects only one.
+  // `round_trip` must exclude the time for which either side held its frame back.
   void record_round_trip(Duration round_trip, MonotonicTime now);
 
   bool has_recent_sample(MonotonicTime now) const { return now - sample_time_ < kSampleLifetime; }
@@ -31,7 +30,7 @@ class LinkDelay {
   Duration get_base_round_trip() const { return std::min(period_minimum_, previous_minimum_); }
 
   std::array<Duration, kWindowSize> samples_{};
-  size_t next_sample_index_ = 0;
+  size_t last_sample_index_ = 0;
   MonotonicTime sample_time_ = MonotonicTime() - kSampleLifetime;
   // Of the standing round trip, in the current period and in the one before it.
   Duration period_minimum_ = Duration::max();

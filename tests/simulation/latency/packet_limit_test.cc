@@ -8,7 +8,7 @@ namespace widecore::simulation {
 namespace {
 
 constexpr size_t kNodeCount = 3;
-constexpr size_t kSessionCount = 8;
+constexpr size_t kSessionCount = 24;
 constexpr int64_t kKeyCount = 2000;
 constexpr double kRatePerNode = 2344;
 constexpr double kWriteFraction = 0.1;

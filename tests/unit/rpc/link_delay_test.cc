@@ -63,6 +63,18 @@ TEST_F(LinkDelayTest, PausesStartNoInterval) {
   }
 }
 
+TEST_F(LinkDelayTest, OverlappingSamplesCountOnlyIfTheyRise) {
+  record_for(100us, 1s);
+  now += 500ms;
+  for (Duration delay = 500ms; delay > 0ms; delay -= 20ms)
+    link.record_round_trip(delay, now += 5ms);
+  EXPECT_EQ(get_interval(), 0ms);
+  record_for(100us, 1s);
+  for (Duration delay = 20ms; delay < 50ms; delay += 5ms)
+    link.record_round_trip(delay, now += 10ms);
+  EXPECT_EQ(get_interval(), LinkDelay::kMaxCongestionInterval);
+}
+
 TEST_F(LinkDelayTest, LongPathToleratesDelayOfItsRoundTrip) {
   record_for(40ms, 1s);
   record_samples(0ms, 1);
