@@ -184,7 +184,7 @@ TEST_F(PacketLimitTest, SlowResponsesStayDatagrams) {
   start_traffic();
   for (size_t node = 0; node < kNodeCount; ++node)
     simulation.set_link_delay(cluster.get_machine(node), cluster.get_client_machine(), 30ms);
-  run_period(1s);
+  run_period(3s);  // The first slow responses make the channels back off.
   EXPECT_GT(run_period(1s).datagram_requests, 0.95 * (1 - kWriteFraction));
 }
 
