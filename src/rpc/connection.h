@@ -186,6 +186,7 @@ class Connection {
   MonotonicTime next_timing_time_;
   uint32_t remote_timestamp_ = kNoTimestamp;
   MonotonicTime remote_timestamp_arrival_time_;
+  MonotonicTime input_time_;  // Before the handlers of that input ran.
   // As of the last send. See LinkDelay.
   Duration congestion_interval_{};
   MonotonicTime min_call_send_time_;

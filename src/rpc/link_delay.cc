@@ -7,13 +7,16 @@
 namespace widecore::rpc {
 namespace {
 
-// A longer route counts as a queue for up to two periods, and so does a queue that never drains.
+// A longer route becomes the base after one to two periods, and so does a queue that never drains.
 constexpr Duration kBasePeriod = 5min;
 // A round trip includes the wait for the loops of two busy cores. A link also tolerates a queueing
 // delay of its base round trip, so the jitter of a long path starts no batching.
 constexpr Duration kMinToleratedDelay = 1ms;
 // A request passes the queue in two round trips, but waits for only half an interval on average.
 constexpr int kIntervalPerDelay = 2;
+// A delay that does not vary is a longer route, which batching cannot shorten. If it is a queue
+// after all, it grows as the interval decays, and so varies again.
+constexpr int kIntervalPerSpread = 8;
 // A queue integrates the excess of packets, so an interval that fell as fast as the delay would
 // oscillate. It rises by this part of the difference with each sample, and decays slowly.
 constexpr int kIncreaseDivisor = 4;
@@ -31,7 +34,7 @@ void LinkDelay::record_round_trip(Duration round_trip, MonotonicTime now) {
   samples_[last_sample_index_] = round_trip;
   // The second smallest sample is high only if the queue stands, and one error cannot lower it.
   auto sorted_samples = samples_;
-  std::ranges::nth_element(sorted_samples, sorted_samples.begin() + 1);
+  std::ranges::sort(sorted_samples);
   const Duration standing_round_trip = sorted_samples[1];
 
   if (now >= period_end_time_) {
@@ -42,8 +45,9 @@ void LinkDelay::record_round_trip(Duration round_trip, MonotonicTime now) {
   const Duration base_round_trip = get_base_round_trip();
   queueing_delay_ = standing_round_trip - base_round_trip;
 
-  const Duration target =
-      kIntervalPerDelay * (queueing_delay_ - std::max(base_round_trip, kMinToleratedDelay));
+  const Duration excess_delay = queueing_delay_ - std::max(base_round_trip, kMinToleratedDelay);
+  const Duration spread = sorted_samples[kWindowSize - 2] - standing_round_trip;
+  const Duration target = std::min(kIntervalPerDelay * excess_delay, kIntervalPerSpread * spread);
   const Duration interval = get_congestion_interval(now);
   const Duration increase = std::max(target - interval, Duration::zero()) / kIncreaseDivisor;
   congestion_interval_ = std::min(interval + increase, kMaxCongestionInterval);

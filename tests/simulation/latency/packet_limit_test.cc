@@ -196,6 +196,13 @@ TEST_F(PacketLimitTest, DistanceAndJitterPaceNoSend) {
   EXPECT_EQ(sum_metric(kPacedSends), 0);
 }
 
+TEST_F(PacketLimitTest, LongerRouteAddsOnlyItsOwnDelay) {
+  start_traffic();
+  for (size_t node = 0; node < kNodeCount; ++node) delay_links(node, 2ms);
+  run_period(1s);
+  EXPECT_LT(run_period(1s).get_read_latency(0.9), 4500us);
+}
+
 TEST_F(PacketLimitTest, SlowDiskAndPausesPaceNoSend) {
   start_traffic();
   SimulatedMachine& machine = cluster.get_machine(0);
@@ -212,12 +219,11 @@ TEST_F(PacketLimitTest, SlowDiskAndPausesPaceNoSend) {
 
 TEST_F(PacketLimitTest, CongestedNodeDelaysFewReadsOfOthers) {
   start_traffic();
-  delay_links(0, 10ms);
-  simulation.set_link_delay(cluster.get_machine(0), cluster.get_client_machine(), 10ms);
+  simulation.set_send_packet_rate(cluster.get_machine(0), 2 * kRatePerNode);
   run_period(1s);
   const Period period = run_period(1s);
   EXPECT_GT(period.paced_sends, 0);
-  EXPECT_LT(period.get_read_latency(0.95), 2ms);
+  EXPECT_LT(period.get_read_latency(0.6), 1ms);
 }
 
 }  // namespace

@@ -7,18 +7,23 @@ namespace {
 
 class LinkDelayTest : public testing::Test {
  protected:
+  // Every second sample is longer by the share `variation`.
   void record_samples(Duration round_trip, int sample_count) {
     for (int index = 0; index < sample_count; ++index) {
-      now += round_trip + 8ms;
-      link.record_round_trip(round_trip, now);
+      const auto sample =
+          std::chrono::duration_cast<Duration>(round_trip * (1 + variation * (index % 2)));
+      now += sample + 8ms;
+      link.record_round_trip(sample, now);
     }
   }
   void record_for(Duration round_trip, Duration duration) {
-    record_samples(round_trip, static_cast<int>(duration / (round_trip + 8ms)));
+    for (const MonotonicTime end_time = now + duration; now < end_time;)
+      record_samples(round_trip, 2);
   }
   Duration get_interval() const { return link.get_congestion_interval(now); }
 
   MonotonicTime now{1h};
+  double variation = 0.25;
   LinkDelay link;
 };
 
@@ -39,7 +44,7 @@ TEST_F(LinkDelayTest, IntervalEndsWithQueueOrTraffic) {
   record_for(20ms, 1s);
   EXPECT_EQ(link.get_congestion_interval(now + 2s), 0ms);
   EXPECT_EQ(link.get_queueing_delay(now + 1s), 0ms);
-  record_samples(100us, 2);
+  record_samples(100us, 3);
   EXPECT_EQ(link.get_queueing_delay(now), 0ms);
   record_for(100us, 2s);
   EXPECT_EQ(get_interval(), 0ms);
@@ -82,11 +87,20 @@ TEST_F(LinkDelayTest, LongPathToleratesDelayOfItsRoundTrip) {
   EXPECT_EQ(get_interval(), 0ms);
 }
 
-TEST_F(LinkDelayTest, LongerRouteBecomesBase) {
+TEST_F(LinkDelayTest, ConstantDelayStartsNoInterval) {
+  variation = 0;
   record_for(100us, 1s);
-  record_for(5ms, 5min);
+  record_for(20ms, 1s);
+  record_samples(200ms, 1);
+  record_for(20ms, 100ms);
+  EXPECT_EQ(get_interval(), 0ms);
+}
+
+TEST_F(LinkDelayTest, LongerRouteWithJitterBecomesBase) {
+  record_for(100us, 1s);
+  record_for(5ms, 4min);
   EXPECT_GT(get_interval(), 0ms);
-  record_for(5ms, 5min + 2s);
+  record_for(5ms, 6min + 2s);
   EXPECT_EQ(get_interval(), 0ms);
 }
 
