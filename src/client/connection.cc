@@ -12,6 +12,9 @@ constexpr size_t kMaxRequestCount = 32767;
 // A connection that is silent for longer carries the lookups too, so that its failure is noticed.
 constexpr Duration kMaxSilenceForDatagrams = 100ms;
 constexpr Duration kSendInterval = 300us;
+// A server repeats kPacingPayloadKey every 100 ms while it applies.
+constexpr Duration kPacingHintLifetime = 300ms;
+constexpr Duration kMaxPacingInterval = 20ms;
 constexpr size_t kMaxResponseSize = 256_MiB;
 constexpr Duration kClockRefreshInterval = 5min;
 
@@ -40,6 +43,16 @@ void PendingRequest::complete(Result<Response> outcome) {
 Connection::Connection(Socket socket)
     : socket_(std::move(socket)), address_(socket_.get_remote_address()) {
   socket_.set_batching_intervals({.send = kSendInterval});
+  socket_.set_send_hook([this](ByteBuffer& /*output*/) { return get_pacing_interval(); });
+}
+
+void Connection::record_pacing_hint(Bytes custom_payload) {
+  const std::optional<Bytes> value =
+      protocol::find_custom_payload_value(custom_payload, protocol::kPacingPayloadKey);
+  if (!value || value->size() != sizeof(uint32_t)) return;
+  pacing_interval_ =
+      std::min<Duration>(load_big_endian<uint32_t>(value->data()) * 1us, kMaxPacingInterval);
+  pacing_end_time_ = get_cached_time() + kPacingHintLifetime;
 }
 
 Task<Result<std::shared_ptr<Connection>>> Connection::open(Socket socket,
@@ -156,8 +169,10 @@ void Connection::send_request(Bytes frame, PendingRequest& request,
                               std::optional<RequestClass> request_class) {
   if (!start_request(request, request_class)) return;
   const MonotonicTime now = streams_[request.stream_].send_time;
+  // Two requests that share a paced send need fewer packets than their datagrams.
   const bool may_be_datagram = channel_ && request_class == RequestClass::partition_read &&
-                               get_silence_duration(now) < kMaxSilenceForDatagrams;
+                               get_silence_duration(now) < kMaxSilenceForDatagrams &&
+                               channel_->get_mean_request_gap() >= get_pacing_interval() / 2;
   if (!may_be_datagram || !channel_->try_send_lookup(frame, request.stream_, now)) {
     protocol::append_frame_copy(socket_.get_output(), request.stream_, frame);
   }
@@ -292,6 +307,7 @@ Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes b
              protocol::find_custom_payload_value(parts.custom_payload, key);
     };
     if (has_hint(protocol::kBehindPayloadKey)) score_->record_behind_hint(get_cached_time());
+    if (!parts.custom_payload.empty()) record_pacing_hint(parts.custom_payload);
     const bool is_partition_hot = has_hint(protocol::kHotKeyPayloadKey);
     request->complete(Response{header.opcode, ByteBuffer(parts.message), is_partition_hot,
                                read_warnings(header, body)});

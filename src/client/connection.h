@@ -131,6 +131,10 @@ class Connection final : private DatagramChannel::Owner {
   void record_outcome(const Stream& stream, const Error* error);
   Result<> dispatch_frame(const protocol::FrameHeader& header, Bytes body);
   void close_if_drained();
+  void record_pacing_hint(Bytes custom_payload);
+  Duration get_pacing_interval() const {
+    return get_cached_time() < pacing_end_time_ ? pacing_interval_ : Duration::zero();
+  }
   // Requires a free stream id.
   int16_t allocate_stream(const Stream& stream);
   void request_grant() override;
@@ -152,6 +156,8 @@ class Connection final : private DatagramChannel::Owner {
   size_t awaited_count_ = 0;  // The requests in flight that are not abandoned.
   bool is_draining_ = false;
   MonotonicTime last_progress_time_;
+  Duration pacing_interval_{};  // See kPacingPayloadKey.
+  MonotonicTime pacing_end_time_;
   std::shared_ptr<CoreScore> score_ = std::make_shared<CoreScore>();
   EventHandler event_handler_;
   bool has_server_datagrams_ = false;

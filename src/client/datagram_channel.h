@@ -71,6 +71,7 @@ class DatagramChannel {
   void forget_request(int16_t stream);
   // Errors: protocol_error: the connection must be closed.
   Result<> handle_grant(Bytes body);
+  Duration get_mean_request_gap() const { return mean_request_gap_; }
   size_t get_pending_count() const { return pending_requests_.size(); }
 
  private:

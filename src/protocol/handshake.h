@@ -17,6 +17,9 @@ constexpr std::string_view kPartitionerName = "org.apache.cassandra.dht.Murmur3P
 constexpr std::string_view kHotKeyPayloadKey = "widecore.hot";
 // The key of another result from a core that is catching up. Requests should go to other replicas.
 constexpr std::string_view kBehindPayloadKey = "widecore.behind";
+// The key of an occasional result from a core whose network is congested. Its value is an [int]:
+// the microseconds that the client should leave between its sends on this connection.
+constexpr std::string_view kPacingPayloadKey = "widecore.pacing";
 // The custom payload key of a retry or hedge. Its value is a [long]: the time of the request's
 // first attempt, by the clock of SupportedOptions::clock_microseconds. A TTL counts from that time.
 constexpr std::string_view kFirstAttemptPayloadKey = "widecore.first_attempt";
@@ -47,7 +50,7 @@ struct SupportedOptions {
 struct StartupOptions {
   bool uses_lz4 = false;
   bool accepts_rate_limit_error = false;
-  bool accepts_hot_key_hint = false;  // See kHotKeyPayloadKey and kBehindPayloadKey.
+  bool accepts_hot_key_hint = false;  // See kHotKeyPayloadKey and the two keys after it.
   bool accepts_drain_notice = false;  // See append_drain_notice_frame().
   std::string driver_name;
 };

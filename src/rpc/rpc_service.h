@@ -109,9 +109,9 @@ class RpcService {
 
   // A tree lookup: hot paths keep the reference.
   Peer& get_peer(const Endpoint& endpoint, Lane lane);
-  // The lower median of LinkDelay::get_queueing_delay() over this core's recently used links, so
-  // one slow peer does not raise it. It visits all peers.
-  Duration get_network_queueing_delay() const;
+  // See LinkDelay. It is not zero only if most of this core's links are congested, and so probably
+  // the network interface that its clients share.
+  Duration get_median_congestion_interval();
   // Discards what is in transit to and from all cores of a node on one lane.
   void close_connections(const Endpoint& node, Lane lane);
   // Each verb has at most one handler, for both calls and one-way messages.
@@ -147,6 +147,8 @@ class RpcService {
   }
 
   void ban_superseded_hosts();
+  // The lower median over the links that have a recent sample.
+  Duration find_link_median(Duration (LinkDelay::*get_value)(MonotonicTime) const) const;
   Duration get_max_congestion_interval() const;
   Task<> accept_connections(Listener listener);
   Task<> route_connection(AcceptedConnection connection,
@@ -161,6 +163,9 @@ class RpcService {
   std::vector<RpcService*> services_by_core_;
   Semaphore handler_memory_{kHandlerMemoryBytes};
   security::ConnectionLimiter handshake_limiter_;
+  Duration median_interval_{};
+  MonotonicTime median_expiry_time_;
+  uint64_t paced_send_count_ = 0;  // When `median_interval_` was computed.
 };
 
 }  // namespace widecore::rpc

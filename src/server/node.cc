@@ -253,7 +253,8 @@ void create_client_services(Node& node) {
           .tls = configuration.cql_tls ? services.security->tls.get() : nullptr,
           .slow_request_threshold = configuration.slow_request_threshold_ms,
           .table_metrics = services.table_metrics.get(),
-          .lookup_load = &services.coordinator->get_lookup_load_monitor()},
+          .lookup_load = &services.coordinator->get_lookup_load_monitor(),
+          .rpc = services.rpc.get()},
       configuration.cql_datagram_port == 0 ? 0 : configuration.cql_datagram_port + get_core_id());
   services.coordinator->set_miss_limit_function(std::bind_front(
       &AdmissionQueue::compute_miss_limit, &services.cql_server->get_admission_queue()));

@@ -32,7 +32,7 @@ CqlConnection::CqlConnection(RequestServices& services, DatagramServer& datagram
       datagrams_(datagrams),
       socket_(std::move(socket)),
       handshake_(socket_, services.cluster, services.options.authenticator),
-      writer_(socket_, handshake_.get_startup_options(), services.metrics,
+      writer_(socket_, handshake_.get_startup_options(), services.metrics, *services.options.rpc,
               services.options.batching_interval),
       executor_(services, socket_, handshake_, writer_) {
   socket_.enable_input_budget();

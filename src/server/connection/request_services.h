@@ -25,6 +25,9 @@ class ClusterService;
 namespace widecore::replication {
 class HotKeyMonitor;
 }
+namespace widecore::rpc {
+class RpcService;
+}
 namespace widecore::cql {
 class PauseDetector;
 class QueryProcessor;
@@ -50,6 +53,7 @@ struct CqlServerOptions {
   Duration slow_request_threshold{};
   TableMetrics* table_metrics = nullptr;
   replication::LookupLoadMonitor* lookup_load = nullptr;
+  rpc::RpcService* rpc = nullptr;
 };
 
 // The buffers of one request. They are recycled, so a request normally allocates nothing.

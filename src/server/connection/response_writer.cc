@@ -4,6 +4,7 @@
 
 #include "protocol/error.h"
 #include "protocol/frame.h"
+#include "rpc/rpc_service.h"
 #include "server/connection/datagram_server.h"
 
 namespace widecore::server {
@@ -20,6 +21,7 @@ constexpr size_t kMinCompressedSize = 1_KiB;
 constexpr size_t kMaxCompressedSize = 64_KiB;
 // Leaves room for the frame header, a hint, and the growth of incompressible rows.
 constexpr size_t kMaxDatagramBodySize = protocol::kMaxDatagramResponseSize - 256;
+constexpr Duration kPacingHintPeriod = 100ms;
 
 }  // namespace
 
@@ -32,13 +34,21 @@ Duration draw_overload_interval(Duration normal_interval, size_t response_count,
 }
 
 ResponseWriter::ResponseWriter(Socket& socket, const protocol::StartupOptions& startup_options,
-                               const CqlMetrics& metrics, Duration batching_interval)
+                               const CqlMetrics& metrics, rpc::RpcService& rpc,
+                               Duration batching_interval)
     : socket_(socket),
       startup_options_(startup_options),
       metrics_(metrics),
+      rpc_(rpc),
       normal_batching_interval_(batching_interval),
       rejection_timer_([this] { end_rejection_interval(); }) {
   set_batching_interval(batching_interval);
+  // The interval is shorter than the client's, so that responses do not fall behind its batches.
+  socket_.set_send_hook([this](ByteBuffer& /*output*/) {
+    const Duration interval = rpc_.get_median_congestion_interval() * 3 / 4;
+    min_send_time_ = get_cached_time() + interval;
+    return interval;
+  });
 }
 
 void ResponseWriter::set_batching_interval(Duration interval) {
@@ -59,10 +69,12 @@ void ResponseWriter::send_result(int16_t stream, const cql::Response& response) 
 }
 
 void ResponseWriter::append_result(ByteBuffer& output, int16_t stream,
-                                   const cql::Response& response) const {
+                                   const cql::Response& response) {
   const size_t size = response.body.size();
   const bool has_warnings = !response.warnings.empty();
-  const bool has_hint = (response.is_partition_hot || response.is_replica_behind) &&
+  const bool has_routing_hint = response.is_partition_hot || response.is_replica_behind;
+  const Duration pacing_interval = has_routing_hint ? Duration::zero() : take_pacing_hint();
+  const bool has_hint = (has_routing_hint || pacing_interval != Duration::zero()) &&
                         startup_options_.accepts_hot_key_hint;
   const bool is_compressed = startup_options_.uses_lz4 && !has_warnings && !has_hint &&
                              size >= kMinCompressedSize && size <= kMaxCompressedSize;
@@ -71,7 +83,11 @@ void ResponseWriter::append_result(ByteBuffer& output, int16_t stream,
       (has_warnings ? protocol::kWarningFlag : 0) | (has_hint ? protocol::kCustomPayloadFlag : 0) |
           (is_compressed ? protocol::kCompressedFlag : 0));
   if (has_warnings) protocol::append_string_list(output, response.warnings);
-  if (has_hint) {
+  if (has_hint && !has_routing_hint) {
+    ByteBuffer value;
+    protocol::append_int(value, static_cast<int32_t>(to_microseconds(pacing_interval)));
+    protocol::append_custom_payload(output, protocol::kPacingPayloadKey, value);
+  } else if (has_hint) {
     protocol::append_custom_payload(
         output,
         response.is_partition_hot ? protocol::kHotKeyPayloadKey : protocol::kBehindPayloadKey, "");
@@ -84,6 +100,18 @@ void ResponseWriter::append_result(ByteBuffer& output, int16_t stream,
   protocol::finish_frame(output, offset);
 }
 
+Duration ResponseWriter::take_pacing_hint() {
+  const Duration interval = rpc_.get_median_congestion_interval();
+  if (interval == Duration::zero()) [[likely]]
+    return {};
+  const MonotonicTime now = get_cached_time();
+  // Requests that are further apart could not share a send.
+  const bool is_dense = now - std::exchange(last_result_time_, now) < interval;
+  if (!is_dense || now < next_pacing_hint_time_) return {};
+  next_pacing_hint_time_ = now + kPacingHintPeriod;
+  return interval;
+}
+
 void ResponseWriter::send_error(int16_t stream, const Error& error,
                                 protocol::ErrorContext context) {
   metrics_.request_errors.increment();
@@ -94,9 +122,10 @@ void ResponseWriter::send_error(int16_t stream, const Error& error,
 }
 
 void ResponseWriter::expedite_read_response(MonotonicTime start_time, bool has_unfinished_reads) {
-  if (!has_unfinished_reads) return socket_.expedite_output();
+  if (!has_unfinished_reads) return socket_.expedite_output(min_send_time_);
   const Duration interval = scale_batching_interval(batching_interval_);
-  socket_.expedite_output(std::max(start_time + interval, get_cached_time() + interval / 8));
+  socket_.expedite_output(
+      std::max({start_time + interval, get_cached_time() + interval / 8, min_send_time_}));
 }
 
 void ResponseWriter::add_rejection(int16_t stream, Bytes rejection) {

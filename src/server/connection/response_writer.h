@@ -6,6 +6,10 @@
 #include "runtime/socket.h"
 #include "server/connection/cql_metrics.h"
 
+namespace widecore::rpc {
+class RpcService;
+}
+
 namespace widecore::server {
 
 class DatagramChannel;
@@ -21,7 +25,7 @@ class ResponseWriter {
  public:
   // `startup_options` may change until the handshake is complete.
   ResponseWriter(Socket& socket, const protocol::StartupOptions& startup_options,
-                 const CqlMetrics& metrics, Duration batching_interval);
+                 const CqlMetrics& metrics, rpc::RpcService& rpc, Duration batching_interval);
 
   // Results of the channel's requests are sent through it if they fit. It must outlive this object.
   void set_datagram_channel(DatagramChannel& channel) { channel_ = &channel; }
@@ -39,7 +43,9 @@ class ResponseWriter {
   void record_overload() { is_overloaded_ = true; }
 
  private:
-  void append_result(ByteBuffer& output, int16_t stream, const cql::Response& response) const;
+  void append_result(ByteBuffer& output, int16_t stream, const cql::Response& response);
+  // Returns the interval that the next result should ask the client to keep, or zero.
+  Duration take_pacing_hint();
   void set_batching_interval(Duration interval);
   void end_rejection_interval();
 
@@ -47,6 +53,10 @@ class ResponseWriter {
   DatagramChannel* channel_ = nullptr;
   const protocol::StartupOptions& startup_options_;
   const CqlMetrics& metrics_;
+  rpc::RpcService& rpc_;
+  MonotonicTime min_send_time_;  // It is after the last send while the network is congested.
+  MonotonicTime last_result_time_;
+  MonotonicTime next_pacing_hint_time_;
   const Duration normal_batching_interval_;
   Duration batching_interval_{};
   ByteBuffer rejections_;  // Their frames.

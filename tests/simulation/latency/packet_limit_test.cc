@@ -8,7 +8,6 @@ namespace widecore::simulation {
 namespace {
 
 constexpr size_t kNodeCount = 3;
-constexpr size_t kSessionCount = 24;
 constexpr int64_t kKeyCount = 2000;
 constexpr double kRatePerNode = 2344;
 constexpr double kWriteFraction = 0.1;
@@ -83,6 +82,7 @@ class PacketLimitTest : public testing::Test {
     return sum;
   }
 
+  size_t session_count = 24;
   const Settings settings{.core_counts = std::vector<uint32_t>(kNodeCount, 1),
                           .storage_memory_percent = 50,
                           .network = {.min_latency = 20us, .max_latency = 60us},
@@ -104,7 +104,7 @@ class PacketLimitTest : public testing::Test {
   Task<Result<>> load_table(bool prefers_one_replica) {
     const client::SessionOptions options{.hosts = cluster.list_hosts(),
                                          .prefers_one_replica = prefers_one_replica};
-    while (sessions_.size() < kSessionCount) {
+    while (sessions_.size() < session_count) {
       CO_ASSIGN_OR_RETURN(auto connected, co_await client::Session::connect(options));
       sessions_.push_back(connected.release());
       CO_RETURN_IF_ERROR(co_await sessions_.back()->execute_query(
@@ -136,7 +136,7 @@ class PacketLimitTest : public testing::Test {
     const client::IntegerValue key(id);
     const std::string profile(200, static_cast<char>(id));
     const std::array<client::Value, 2> values = {key, Bytes(profile)};
-    client::Session& session = *sessions_[get_random().draw_below(kSessionCount)];
+    client::Session& session = *sessions_[get_random().draw_below(session_count)];
     const MonotonicTime start_time = get_monotonic_time();
     const Result<client::ResultSet> result = co_await session.execute_prepared(
         is_write ? insert_ : select_, std::span(values).first(is_write ? 2 : 1), {.timeout = 1s});
@@ -179,6 +179,28 @@ TEST_P(PacketLimitRoutingTest, BatchingFitsTheLimitAndEndsWithIt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(PrefersOneReplica, PacketLimitRoutingTest, testing::Bool());
+
+TEST_F(PacketLimitTest, DenseClientConnectionsShareSendsToo) {
+  session_count = 3;
+  start_traffic();
+  const SimulatedMachine& client_machine = cluster.get_client_machine();
+  const auto measure_client_packets = [&] {
+    const uint64_t packet_count = simulation.get_sent_packet_count(client_machine);
+    const Period period = run_period(1s);
+    EXPECT_EQ(period.failure_count, 0);
+    return static_cast<double>(simulation.get_sent_packet_count(client_machine) - packet_count) /
+           period.operation_count;
+  };
+  limit_packets(1.8);
+  run_period(1s);
+  limit_packets(0.9);
+  run_period(2s);
+  EXPECT_LT(measure_client_packets(), 0.5);
+
+  limit_packets(0);
+  run_period(2500ms);
+  EXPECT_GT(measure_client_packets(), 0.95);
+}
 
 TEST_F(PacketLimitTest, SlowResponsesStayDatagrams) {
   start_traffic();
