@@ -1,19 +1,20 @@
 // Open-loop lookups and writes on a network that limits packets, and on networks that only look
 // slow. See journal/design/network-batching.md.
 #include "client/session.h"
+#include "simulation/fixtures/lookup_fixture.h"
 #include "simulation/framework/simulated_cluster.h"
 #include "support/coroutine_test.h"
 
 namespace widecore::simulation {
 namespace {
 
-constexpr size_t kNodeCount = 3;
-constexpr int64_t kKeyCount = 2000;
+constexpr size_t kClusterSize = 3;
+constexpr int64_t kUserCount = 2000;
 constexpr double kRatePerNode = 2344;
 constexpr double kWriteFraction = 0.1;
 constexpr std::string_view kPacedSends = "widecore_rpc_paced_sends_total";
 
-struct Period {
+struct TrafficPeriod {
   Duration get_read_latency(double quantile) const {
     return read_latencies[static_cast<size_t>(quantile * (read_latencies.size() - 1))];
   }
@@ -41,23 +42,23 @@ class PacketLimitTest : public testing::Test {
 
   // 0 removes the limit.
   void limit_packets(double packets_per_operation) {
-    for (size_t node = 0; node < kNodeCount; ++node) {
+    for (size_t node = 0; node < kClusterSize; ++node) {
       simulation.set_send_packet_rate(cluster.get_machine(node),
                                       packets_per_operation * kRatePerNode);
     }
   }
 
   void delay_links(size_t source, Duration delay) {
-    for (size_t node = 0; node < kNodeCount; ++node) {
+    for (size_t node = 0; node < kClusterSize; ++node) {
       simulation.set_link_delay(cluster.get_machine(source), cluster.get_machine(node), delay);
     }
   }
 
-  Period run_period(Duration duration) {
+  TrafficPeriod run_period(Duration duration) {
     period_ = {};
     const std::array<double, 4> before = read_counters();
     simulation.run_for(duration);
-    Period period = std::exchange(period_, {});
+    TrafficPeriod period = std::exchange(period_, {});
     const std::array<double, 4> after = read_counters();
     const auto get_ratio = [&](size_t index) {
       return (after[index] - before[index]) / period.operation_count;
@@ -78,12 +79,12 @@ class PacketLimitTest : public testing::Test {
 
   double sum_metric(std::string_view name) {
     double sum = 0;
-    for (size_t node = 0; node < kNodeCount; ++node) sum += cluster.read_metric(node, name);
+    for (size_t node = 0; node < kClusterSize; ++node) sum += cluster.read_metric(node, name);
     return sum;
   }
 
   size_t session_count = 24;
-  const Settings settings{.core_counts = std::vector<uint32_t>(kNodeCount, 1),
+  const Settings settings{.core_counts = std::vector<uint32_t>(kClusterSize, 1),
                           .storage_memory_percent = 50,
                           .network = {.min_latency = 20us, .max_latency = 60us},
                           .max_disk_latency = 200us,
@@ -94,7 +95,7 @@ class PacketLimitTest : public testing::Test {
  private:
   std::array<double, 4> read_counters() {
     uint64_t packet_count = 0;
-    for (size_t node = 0; node < kNodeCount; ++node)
+    for (size_t node = 0; node < kClusterSize; ++node)
       packet_count += simulation.get_sent_packet_count(cluster.get_machine(node));
     return {static_cast<double>(packet_count), sum_metric(kPacedSends),
             sum_metric("widecore_coordinator_hedges_total"),
@@ -118,16 +119,16 @@ class PacketLimitTest : public testing::Test {
                                      "INSERT INTO test.users (id, profile) VALUES (?, ?)"));
     CO_ASSIGN_OR_RETURN(
         select_, co_await session.prepare_statement("SELECT profile FROM test.users WHERE id = ?"));
-    for (int64_t id = 0; id < kKeyCount; ++id) co_await send_request(id, /*is_write=*/true);
+    for (int64_t id = 0; id < kUserCount; ++id) co_await send_request(id, /*is_write=*/true);
     co_return {};
   }
 
   Task<> generate_requests() {
-    constexpr auto kMaxGapNanoseconds = static_cast<uint64_t>(2e9 / kRatePerNode / kNodeCount);
+    constexpr auto kMaxGapNanoseconds = static_cast<uint64_t>(2e9 / kRatePerNode / kClusterSize);
     for (MonotonicTime time = get_monotonic_time();;) {
       time += Duration(get_random().draw_below(kMaxGapNanoseconds));
       co_await sleep_until(time);
-      spawn(send_request(get_random().draw_between(0, kKeyCount - 1),
+      spawn(send_request(get_random().draw_between(0, kUserCount - 1),
                          get_random().draw_bool(kWriteFraction)));
     }
   }
@@ -151,7 +152,7 @@ class PacketLimitTest : public testing::Test {
   std::vector<client::Session*> sessions_;  // Abandoned with the client process.
   client::PreparedStatement insert_;
   client::PreparedStatement select_;
-  Period period_;
+  TrafficPeriod period_;
 };
 
 class PacketLimitRoutingTest : public PacketLimitTest, public testing::WithParamInterface<bool> {};
@@ -160,20 +161,20 @@ class PacketLimitRoutingTest : public PacketLimitTest, public testing::WithParam
 TEST_P(PacketLimitRoutingTest, BatchingFitsTheLimitAndEndsWithIt) {
   constexpr double kPacketLimit = 1.7;
   start_traffic(/*prefers_one_replica=*/GetParam());
-  const Period before = run_period(1s);
+  const TrafficPeriod before = run_period(1s);
   ASSERT_GT(before.packets, 1.5 * kPacketLimit);
   EXPECT_EQ(sum_metric(kPacedSends), 0);
 
   limit_packets(kPacketLimit);
   EXPECT_EQ(run_period(2s).failure_count, 0);
-  const Period limited = run_period(2s);
+  const TrafficPeriod limited = run_period(2s);
   EXPECT_EQ(limited.failure_count, 0);
   EXPECT_LT(limited.get_read_latency(0.99), 30ms);
   EXPECT_LT(limited.hedges, 0.01);
 
   limit_packets(0);
   run_period(2s);
-  const Period after = run_period(1s);
+  const TrafficPeriod after = run_period(1s);
   EXPECT_EQ(after.paced_sends, 0);
   EXPECT_LT(after.get_read_latency(0.99), 1ms);
 }
@@ -186,7 +187,7 @@ TEST_F(PacketLimitTest, DenseClientConnectionsShareSendsToo) {
   const SimulatedMachine& client_machine = cluster.get_client_machine();
   const auto measure_client_packets = [&] {
     const uint64_t packet_count = simulation.get_sent_packet_count(client_machine);
-    const Period period = run_period(1s);
+    const TrafficPeriod period = run_period(1s);
     EXPECT_EQ(period.failure_count, 0);
     return static_cast<double>(simulation.get_sent_packet_count(client_machine) - packet_count) /
            period.operation_count;
@@ -204,14 +205,14 @@ TEST_F(PacketLimitTest, DenseClientConnectionsShareSendsToo) {
 
 TEST_F(PacketLimitTest, SlowResponsesStayDatagrams) {
   start_traffic();
-  for (size_t node = 0; node < kNodeCount; ++node)
+  for (size_t node = 0; node < kClusterSize; ++node)
     simulation.set_link_delay(cluster.get_machine(node), cluster.get_client_machine(), 30ms);
   run_period(3s);  // The first slow responses make the channels back off.
   EXPECT_GT(run_period(1s).datagram_requests, 0.95 * (1 - kWriteFraction));
 }
 
 TEST_F(PacketLimitTest, DistanceAndJitterPaceNoSend) {
-  for (size_t node = 0; node < kNodeCount; ++node) delay_links(node, 5ms);
+  for (size_t node = 0; node < kClusterSize; ++node) delay_links(node, 5ms);
   simulation.set_network_options({.min_latency = 20us, .max_latency = 3ms});
   start_traffic();
   run_period(2s);
@@ -220,7 +221,7 @@ TEST_F(PacketLimitTest, DistanceAndJitterPaceNoSend) {
 
 TEST_F(PacketLimitTest, LongerRouteAddsOnlyItsOwnDelay) {
   start_traffic();
-  for (size_t node = 0; node < kNodeCount; ++node) delay_links(node, 2ms);
+  for (size_t node = 0; node < kClusterSize; ++node) delay_links(node, 2ms);
   run_period(1s);
   EXPECT_LT(run_period(1s).get_read_latency(0.9), 4500us);
 }
@@ -243,9 +244,24 @@ TEST_F(PacketLimitTest, CongestedNodeDelaysFewReadsOfOthers) {
   start_traffic();
   simulation.set_send_packet_rate(cluster.get_machine(0), 2 * kRatePerNode);
   run_period(1s);
-  const Period period = run_period(1s);
+  const TrafficPeriod period = run_period(1s);
   EXPECT_GT(period.paced_sends, 0);
   EXPECT_LT(period.get_read_latency(0.6), 1ms);
+}
+
+class BusyCorePacingTest : public LookupFixture {
+ protected:
+  BusyCorePacingTest() : LookupFixture(8us, /*seed=*/1, /*memory_factor=*/5) {}
+};
+
+TEST_F(BusyCorePacingTest, CpuOverloadPacesNoSend) {
+  for (const int rate : {30'000, 60'000, 120'000}) {
+    requests_per_second = rate;
+    const double late_share = run_period(500ms).get_late_share();
+    EXPECT_TRUE(rate < 120'000 || late_share > 0.1) << "the cores are not overloaded";
+    for (size_t node = 0; node < cluster.get_node_count(); ++node)
+      EXPECT_EQ(cluster.read_metric(node, kPacedSends), 0) << rate;
+  }
 }
 
 }  // namespace
