@@ -170,9 +170,11 @@ void Connection::send_request(Bytes frame, PendingRequest& request,
   if (!start_request(request, request_class)) return;
   const MonotonicTime now = streams_[request.stream_].send_time;
   // Two requests that share a paced send need fewer packets than their datagrams.
-  const bool may_be_datagram = channel_ && request_class == RequestClass::partition_read &&
-                               get_silence_duration(now) < kMaxSilenceForDatagrams &&
-                               channel_->get_mean_request_gap() >= get_pacing_interval() / 2;
+  const bool may_be_datagram =
+      channel_ && request_class == RequestClass::partition_read &&
+      get_silence_duration(now) <
+          std::max(kMaxSilenceForDatagrams, channel_->get_response_timeout(now)) &&
+      channel_->get_mean_request_gap() >= get_pacing_interval() / 2;
   if (!may_be_datagram || !channel_->try_send_lookup(frame, request.stream_, now)) {
     protocol::append_frame_copy(socket_.get_output(), request.stream_, frame);
   }

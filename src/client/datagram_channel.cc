@@ -8,13 +8,20 @@ namespace widecore::client {
 namespace {
 
 // After this long without a response, the server is asked whether the request was lost. The timeout
-// follows the session's latency, because TCP would add an acknowledgement to each lookup just when
-// the network is short of packets. TCP itself repeats a segment after the maximum.
+// follows the latency, because TCP would double the packets of a lookup just when the network is
+// short of them.
 constexpr Duration kMinResponseTimeout = 20ms;
-constexpr Duration kMaxResponseTimeout = 200ms;
+constexpr Duration kMaxResponseTimeout = 1s;
 constexpr int kTimeoutPerTailLatency = 4;
-// After a timeout, a refusal or an unanswered probe, the connection carries all requests for a
-// while. A congested network or an overloaded server thus gets the flow control of TCP.
+constexpr int kTimeoutPerPeakLatency = 2;
+constexpr int kPeakLatencySampleCount = 16;
+// A channel that has lost at most one of this many requests needs no backoff.
+constexpr uint32_t kRequestsPerToleratedLoss = 16;
+// Responses that take longer than this arrive spread out, so more of them may be in transit than
+// the socket can buffer at once.
+constexpr Duration kMaxBurstLatency = 4ms;
+// After losses, a refusal or an unanswered probe, the connection carries all requests for a while.
+// A network that drops packets or an overloaded server thus gets the flow control of TCP.
 constexpr Duration kMinBackoffDelay = 100ms;
 constexpr Duration kMaxBackoffDelay = 30s;
 // A channel that has carried this many requests is backed off as if for the first time.
@@ -35,7 +42,8 @@ std::shared_ptr<DatagramSocketPool::SharedSocket> DatagramSocketPool::find_or_op
   if (!socket) return nullptr;
   sockets_[address] = shared = std::make_shared<SharedSocket>();
   shared->socket = std::move(*socket);
-  shared->free_request_count = shared->socket->get_receive_buffer_bytes() / kBufferBytesPerResponse;
+  shared->buffered_response_count =
+      shared->socket->get_receive_buffer_bytes() / kBufferBytesPerResponse;
   spawn(SchedulingClass::read, receive_datagrams(shared));
   return shared;
 }
@@ -72,7 +80,7 @@ DatagramChannel::DatagramChannel(Owner& owner, std::shared_ptr<DatagramSocketPoo
 DatagramChannel::~DatagramChannel() {
   if (!shared_) return;
   discard_token();
-  shared_->free_request_count += pending_requests_.size();
+  shared_->pending_request_count -= pending_requests_.size();
   if (--shared_->channel_count == 0) shared_->socket->close();
 }
 
@@ -90,10 +98,12 @@ bool DatagramChannel::try_send_lookup(Bytes frame, int16_t stream, MonotonicTime
     return false;
   }
   if (pending_requests_.size() == protocol::kMaxPendingDatagramRequests ||
-      shared_->free_request_count == 0) {
+      shared_->pending_request_count >=
+          shared_->buffered_response_count *
+              std::max<size_t>(1, shared_->latency.get_tail_latency(now) / kMaxBurstLatency)) {
     return false;
   }
-  --shared_->free_request_count;
+  ++shared_->pending_request_count;
   PendingRequest& request = pending_requests_.emplace_back();
   request.stream = stream;
   request.send_time = now;
@@ -105,7 +115,7 @@ bool DatagramChannel::try_send_lookup(Bytes frame, int16_t stream, MonotonicTime
 }
 
 void DatagramChannel::continue_setup(MonotonicTime now) {
-  if (state_ == State::opening || now < next_attempt_time_) return;
+  if (state_ == State::opening || state_ == State::reopening || now < next_attempt_time_) return;
   if (state_ == State::probing && next_sequence_ < protocol::kMaxDatagramSequence) {
     probe_sequence_ = send_message({});
     return back_off(now);
@@ -119,7 +129,8 @@ void DatagramChannel::continue_setup(MonotonicTime now) {
 }
 
 void DatagramChannel::request_grant() {
-  state_ = State::opening;
+  const bool is_working = state_ == State::ready && next_sequence_ < protocol::kMaxDatagramSequence;
+  state_ = is_working ? State::reopening : State::opening;
   timeout_timer_.cancel();
   owner_.request_grant();
 }
@@ -162,7 +173,7 @@ void DatagramChannel::handle_fragment(const protocol::Fragment& fragment) {
   const std::optional<protocol::FrameHeader> header =
       protocol::parse_whole_frame(*message, protocol::kResponseVersion);
   if (!header || header->stream != request->stream) return;
-  shared_->latency.record_sample(get_cached_time() - request->send_time, get_cached_time());
+  record_latency(*request);
   // It owns the bytes of `message`.
   const protocol::FragmentAssembler response = std::move(request->response);
   remove_request(request);
@@ -171,36 +182,52 @@ void DatagramChannel::handle_fragment(const protocol::Fragment& fragment) {
 
 void DatagramChannel::forget_request(int16_t stream) {
   const auto request = std::ranges::find(pending_requests_, stream, &PendingRequest::stream);
-  if (request != pending_requests_.end()) remove_request(request);
+  if (request == pending_requests_.end()) return;
+  record_latency(*request);
+  remove_request(request);
+}
+
+void DatagramChannel::record_latency(const PendingRequest& request) {
+  const Duration latency = get_cached_time() - request.send_time;
+  shared_->latency.record_sample(latency, get_cached_time());
+  peak_latency_ = std::max(latency, peak_latency_ - peak_latency_ / kPeakLatencySampleCount);
+}
+
+Duration DatagramChannel::get_response_timeout(MonotonicTime now) const {
+  if (!shared_) return kMinResponseTimeout;
+  return std::clamp(std::max(kTimeoutPerTailLatency * shared_->latency.get_tail_latency(now),
+                             kTimeoutPerPeakLatency * peak_latency_),
+                    kMinResponseTimeout, kMaxResponseTimeout);
 }
 
 void DatagramChannel::remove_request(std::vector<PendingRequest>::iterator request) {
   pending_requests_.erase(request);
-  ++shared_->free_request_count;
+  --shared_->pending_request_count;
 }
 
 void DatagramChannel::check_timeout() {
   if (pending_requests_.empty()) return;
   const MonotonicTime now = get_cached_time();
-  const MonotonicTime deadline =
-      pending_requests_.front().send_time +
-      std::clamp(kTimeoutPerTailLatency * shared_->latency.get_tail_latency(now),
-                 kMinResponseTimeout, kMaxResponseTimeout);
+  const MonotonicTime deadline = pending_requests_.front().send_time + get_response_timeout(now);
   if (now < deadline) return timeout_timer_.arm_at(deadline);
-  back_off(now);
   request_grant();
 }
 
 // The server drops the datagrams of the previous channel from now on. So a request that it has not
 // listed will never be answered on the connection, and its stream id is free for a repetition.
 Result<> DatagramChannel::handle_grant(Bytes body) {
-  WIDECORE_ASSERT(state_ == State::opening);
+  WIDECORE_ASSERT(state_ == State::opening || state_ == State::reopening);
   ASSIGN_OR_RETURN(const protocol::ChannelGrant grant, protocol::decode_grant(body));
   discard_token();
+  uint32_t loss_count = 0;
   while (!pending_requests_.empty()) {
     const PendingRequest& request = pending_requests_.front();
-    if (std::ranges::count(grant.pending_streams, request.stream) == 0)
+    if (std::ranges::count(grant.pending_streams, request.stream) == 0) {
+      ++loss_count;
       owner_.resend_frame(request.frame);
+    } else {
+      record_latency(request);  // A lower bound.
+    }
     remove_request(pending_requests_.begin());
   }
   if (grant.port == 0 || grant.secrets.empty() == is_encrypted_ ||
@@ -209,12 +236,14 @@ Result<> DatagramChannel::handle_grant(Bytes body) {
     back_off(get_cached_time());
     return {};
   }
-  state_ = State::probing;
+  const bool has_many_losses = loss_count * kRequestsPerToleratedLoss > next_sequence_;
+  if (has_many_losses) back_off(get_cached_time());
+  state_ = state_ == State::reopening && !has_many_losses ? State::ready : State::probing;
   server_address_.port = grant.port;
   codec_.emplace(grant, protocol::ChannelCodec::Side::client);
   next_sequence_ = 0;
   probe_sequence_.reset();
-  continue_setup(get_cached_time());
+  if (state_ == State::probing) continue_setup(get_cached_time());
   return {};
 }
 

@@ -23,8 +23,8 @@ class DatagramSocketPool {
   struct SharedSocket {
     std::unique_ptr<DatagramSocket> socket;
     size_t channel_count = 0;
-    // Limits the responses in transit to what the kernel can buffer.
-    size_t free_request_count = 0;
+    size_t buffered_response_count = 0;  // What the kernel can buffer.
+    size_t pending_request_count = 0;
     absl::flat_hash_map<uint64_t, DatagramChannel*> channels_by_token;
     LatencyTracker latency;  // One channel alone may have too few responses to estimate it.
     ByteBuffer request_buffer;
@@ -72,15 +72,17 @@ class DatagramChannel {
   // Errors: protocol_error: the connection must be closed.
   Result<> handle_grant(Bytes body);
   Duration get_mean_request_gap() const { return mean_request_gap_; }
+  Duration get_response_timeout(MonotonicTime now) const;
   size_t get_pending_count() const { return pending_requests_.size(); }
 
  private:
   friend class DatagramSocketPool;
 
   enum class State : uint8_t {
-    closed,   // A lookup asks for a grant, from `next_attempt_time_` on.
-    opening,  // The grant is awaited. Responses of the previous channel are still accepted.
-    probing,  // A lookup is accompanied by a probe, from `next_attempt_time_` on.
+    closed,     // A lookup asks for a grant, from `next_attempt_time_` on.
+    opening,    // The grant is awaited. Responses of the previous channel are still accepted.
+    reopening,  // The same, after a timeout of a channel that was ready.
+    probing,    // A lookup is accompanied by a probe, from `next_attempt_time_` on.
     ready,
   };
 
@@ -98,6 +100,7 @@ class DatagramChannel {
   // Returns the sequence number.
   uint32_t send_message(Bytes message);
   void handle_fragment(const protocol::Fragment& fragment);
+  void record_latency(const PendingRequest& request);
   void check_timeout();
   void remove_request(std::vector<PendingRequest>::iterator request);
   void discard_token();
@@ -117,6 +120,7 @@ class DatagramChannel {
   Timer timeout_timer_{[this] { check_timeout(); }};
   MonotonicTime next_attempt_time_;
   Duration backoff_delay_;
+  Duration peak_latency_{};  // It decays. This core may be much slower than the session's others.
   MonotonicTime last_request_time_;
   Duration mean_request_gap_;
 };

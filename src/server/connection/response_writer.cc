@@ -130,7 +130,12 @@ void ResponseWriter::expedite_read_response(MonotonicTime start_time, bool has_u
 
 void ResponseWriter::add_rejection(int16_t stream, Bytes rejection) {
   metrics_.request_errors.increment();
-  if (channel_ != nullptr) channel_->take_request(stream);
+  const auto request = channel_ != nullptr ? channel_->take_request(stream) : std::nullopt;
+  // A batch saves CPU time, but a datagram needs no acknowledgement.
+  if (request && rpc_.get_median_congestion_interval() != Duration::zero()) {
+    protocol::append_frame_copy(channel_->begin_response(), stream, rejection);
+    return channel_->send_response(*request);
+  }
   protocol::append_frame_copy(rejections_, stream, rejection);
   if (rejections_.size() >= kMaxRejectionBatchBytes) send_rejections();
   ++response_count_;

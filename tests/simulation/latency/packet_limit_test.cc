@@ -207,8 +207,18 @@ TEST_F(PacketLimitTest, SlowResponsesStayDatagrams) {
   start_traffic();
   for (size_t node = 0; node < kClusterSize; ++node)
     simulation.set_link_delay(cluster.get_machine(node), cluster.get_client_machine(), 30ms);
-  run_period(3s);  // The first slow responses make the channels back off.
+  run_period(1s);
   EXPECT_GT(run_period(1s).datagram_requests, 0.95 * (1 - kWriteFraction));
+}
+
+TEST_F(PacketLimitTest, SparseLookupsStayDatagramsBeyondTheSilenceLimit) {
+  session_count = 200;
+  start_traffic();
+  run_period(2s);
+  for (size_t node = 0; node < kClusterSize; ++node)
+    simulation.set_link_delay(cluster.get_machine(node), cluster.get_client_machine(), 300ms);
+  run_period(4s);
+  EXPECT_GT(run_period(1s).datagram_requests, 0.9 * (1 - kWriteFraction));
 }
 
 TEST_F(PacketLimitTest, DistanceAndJitterPaceNoSend) {
