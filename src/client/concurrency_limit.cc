@@ -13,7 +13,10 @@ constexpr double kMinUpdateFactor = 0.8;
 constexpr double kMaxUpdateFactor = 2;
 // The latencies of one update are noisy. With 1/2, the limit varied by a factor of ten.
 constexpr double kUpdateExponent = 1.0 / 4;
-constexpr double kMinLimitDivisor = 8;
+// Of the target to the latency.
+constexpr double kMinRatioWithoutQueue = 4;
+// Only rejections raise the limit by more than this factor, and nothing lowers it by more.
+constexpr double kLimitRange = 8;
 // Random arrivals find the limit reached although its mean use is lower.
 constexpr double kInitialLimitMargin = 0.5;
 
@@ -21,6 +24,8 @@ constexpr double kInitialLimitMargin = 0.5;
 // requests themselves, or the queue is that of other clients.
 constexpr int kMaxLateUpdateCount = 10;
 constexpr Duration kMaxLateDuration = 800ms;
+// The update factor at 1.5 times the target latency.
+constexpr double kMinConvergingFactor = 0.9;
 // The delay doubles while the limit keeps having no effect.
 constexpr Duration kMinRestartDelay = 1s;
 constexpr Duration kMaxRestartDelay = 30s;
@@ -136,14 +141,19 @@ void ConcurrencyLimit::update_limit(MonotonicTime now) {
   // A session that has lost its share accepts more latency, so that the shares do not drift apart.
   const double target_seconds =
       to_seconds(state.target_latency) * std::pow(state.initial_limit / state.limit, 1.0 / 8);
-  const double factor =
-      std::pow(target_seconds / to_seconds(state.sample.get_mean()), kUpdateExponent);
-  const double max_factor = std::exchange(state.has_rejected, false) ? kMaxUpdateFactor : 1;
-  const double min_limit = state.initial_limit / kMinLimitDivisor;
+  const double ratio = target_seconds / to_seconds(state.sample.get_mean());
+  const double factor = std::pow(ratio, kUpdateExponent);
+  // A sparse session would otherwise need further rejections to raise a limit that has no cause.
+  const bool has_no_queue =
+      ratio > kMinRatioWithoutQueue && state.limit < state.initial_limit * kLimitRange;
+  const double max_factor =
+      std::exchange(state.has_rejected, false) || has_no_queue ? kMaxUpdateFactor : 1;
+  const double min_limit = state.initial_limit / kLimitRange;
   state.limit = std::max(min_limit, state.limit * std::clamp(factor, kMinUpdateFactor, max_factor));
   state.sample = {};
   state.update_time = now;
-  if (factor >= 1) {
+  // The latency approaches its target from above, and may take many updates to reach it.
+  if (factor >= 1 || (factor > kMinConvergingFactor && state.limit > 2 * min_limit)) {
     state.late_start_time = now;
     state.late_update_count = 0;
   } else if (++state.late_update_count >= kMaxLateUpdateCount &&
