@@ -31,6 +31,18 @@ In the simulator, without the server's throttle for congested connections. The n
 | 200 `IN` queries/s from one session, and from eight | About 56/s | 0 | 51/s and 58/s |
 | 50,000 operations/s on three cores: reads within 2 ms | 24,700/s at 1% to 2% late | Not run | 23,100/s, and no late write |
 
+On real processes: three nodes of one core and 256 MiB with 550,000 users of `bid-lookup`, eight client threads, 128 connections per core, and 0.1% of steal time. Runs of 7 s alternated, and the
+cells are means of their last six seconds, per core. No answer was wrong. A closed loop saturated at 46,000 operations/s. Up to 38,000, of which 31,700 are reads, nothing was rejected and about 1% were late.
+
+| Offered | Limit | Reads/s within 2 ms | Operations/s that succeeded | p50 and p99 of the served reads in one second, ms | Failed writes in 7 s, all cores |
+|---|---|---|---|---|---|
+| 70,000 | Off | 550, 530, 530 | 48,700, 50,900, 51,700 | 12 to 19, 56 to 63 | 65,333, 51,782, 46,657 |
+| 70,000 | On | **36,900, 35,400, 36,900** | 50,100, 50,100, 49,700 | 1.2 to 1.3, 2.4 to 2.5 | 1,712, 2,685, 2,105 |
+| 140,000, one run | Off | 170 | 54,700 | 15, 42 | 284,186 |
+| 140,000, one run | On | 19,600, and falling | 45,600 | 1.4, 2.9 | 3,712 |
+
+At 140,000 the writes alone are 23,000/s, and all are admitted.
+
 ## What failed
 
 | First version | Result | Change |
@@ -42,12 +54,14 @@ In the simulator, without the server's throttle for congested connections. The n
 | It starts only if a lookup has taken under 0.5 ms | A session that began under overload had no such lookup: up to 13 of 24 limits never started | The handshake counts, and the bound is the target |
 | One probe for a closed loop | A stalled thread passed for one, and then overloaded the core | Two probes |
 | A closed loop must stop sending during a probe | Its callers waited at another core, and kept arriving | A constant count of the session's calls shows it too |
-| The limit changes by the square root of the error, also while it rejects nothing | It varied between 1 and 14 | The fourth root, and growth only after a rejection |
+| The limit changes by the square root of the error, also while it rejects nothing | It varied between 1 and 14 | The fourth root, and growth only after a rejection or without any queue |
 
 ## Costs
 
-- On a saturated core, fewer requests succeed than without the limit, because the server's batches are smaller.
+- On a saturated core, 1% fewer requests succeeded than without the limit at 1.5 times its capacity, and 17% fewer at three times.
 - After its cause has ended, a closed loop can get rejections for up to two more seconds.
 - A core's limit ends every 10 s, so a lasting overload then has about 0.3 s of late reads, and the server rejects some writes.
 - Writes are not limited for CPU time. If they alone saturate a core, the limit gives up and the server sheds.
 - Ten sparse sessions at 89% of a link's capacity had rejections after 4 of 200 sudden reductions of the bandwidth.
+- With the server's throttle for congested connections, and 24 seeds of each test: after a second halving of the bandwidth two runs served 67% and 83% of the capacity, and two runs of writes alone under 80%.
+  A closed loop whose latency is near its timeout had up to 40 rejections in 30 s in three runs, each beside timeouts. Comparing the calls with those of the previous step did not change that.

@@ -2,6 +2,7 @@
 // rates are low to keep the tests cheap. See journal/design/client-limit.md.
 #include "client/lookup.h"
 #include "replication/replication_options.h"
+#include "server/cql_server.h"
 #include "simulation/framework/simulated_cluster.h"
 #include "support/coroutine_test.h"
 
@@ -72,6 +73,14 @@ class NetworkShortageFixture : public testing::Test {
     return counts_;
   }
 
+  // The nodes would otherwise shed the lookups of congested connections themselves.
+  void disable_server_shedding() {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      simulation_.run_task(cluster_.get_machine(node), [&] {
+        cluster_.get_first_core(node).cql_server->get_admission_queue().set_max_queue_delay({});
+      });
+    }
+  }
   Counts pause_nodes(size_t node_count, Duration duration) {
     counts_ = {};
     for (size_t node = 0; node < node_count; ++node) cluster_.get_machine(node).pause_process();
@@ -197,10 +206,19 @@ TEST_F(NetworkShortageTest, ThroughputHoldsAtTwiceTheCapacity) {
   ASSERT_GT(overloaded.failure_count, 0);
   // The target of the scenario `bandwidth-shortage`.
   EXPECT_GE(overloaded.success_count, 0.8 * kFeasibleRate * 2);
-  EXPECT_EQ(overloaded.rejection_count, overloaded.failure_count);
 
   run_period(300, 2s);
   EXPECT_EQ(run_period(300, 2s).failure_count, 0);
+}
+
+// The server's throttle serves the newest lookup first, so that older ones can time out.
+TEST_F(NetworkShortageTest, ClientRejectsTheExcessBeforeItTimesOut) {
+  disable_server_shedding();
+  limit_bandwidth(210e3);
+  run_period(1000, 2s);
+  const Counts overloaded = run_period(1000, 2s);
+  EXPECT_GE(overloaded.success_count, 0.8 * kFeasibleRate * 2);
+  EXPECT_EQ(overloaded.rejection_count, overloaded.failure_count);
 }
 
 TEST_F(NetworkShortageTest, LimitFollowsTheCapacity) {
@@ -252,6 +270,7 @@ class SparseSessionShortageTest : public NetworkShortageTest {
 };
 
 TEST_F(SparseSessionShortageTest, ThroughputHoldsAtTwiceTheCapacity) {
+  disable_server_shedding();
   limit_bandwidth(210e3);
   run_period(1000, 4s);
   EXPECT_GE(run_period(1000, 4s).success_count, kFeasibleRate * 4);
@@ -294,6 +313,7 @@ class MultiReadShortageTest : public NetworkShortageFixture {
 };
 
 TEST_F(MultiReadShortageTest, ThroughputHoldsAtThreeTimesTheCapacity) {
+  disable_server_shedding();
   limit_bandwidth(2e6);
   const int capacity = run_closed_loop(8, 10s).success_count;
   ASSERT_LT(capacity, 100 * 10);
@@ -307,6 +327,7 @@ class UnlimitedMultiReadShortageTest : public MultiReadShortageTest {
 };
 
 TEST_F(UnlimitedMultiReadShortageTest, HedgesStayWithinTheirBudget) {
+  disable_server_shedding();
   limit_bandwidth(500e3);
   run_period(100, 3s);  // The queues fill.
   const Counts overloaded = run_period(100, 2s);
