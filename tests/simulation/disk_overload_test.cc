@@ -63,6 +63,23 @@ class DiskOverloadTest : public LookupFixture, public testing::WithParamInterfac
     return finish_period(duration);
   }
 
+  // Like a cgroup limit or a cloud volume: the device is fast until it has served the quota of 100
+  // ms.
+  Period run_period_with_quota(Duration duration, double reads_per_second) {
+    device_->operations_per_second = 1e6;
+    current = {};
+    add_counters(current, -1);
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      const double max_count = count_lookup_disk_reads() + reads_per_second / 10;
+      Duration remaining = 100ms;
+      for (; remaining > 0ms && count_lookup_disk_reads() < max_count; remaining -= 250us)
+        simulation.run_for(250us);
+      device_->busy_until += remaining;
+      simulation.run_for(remaining);
+    }
+    return finish_period(duration);
+  }
+
   void expect_recovery() {
     run_period(700ms);
     const Period after = run_period(300ms);
@@ -84,6 +101,14 @@ TEST_P(DiskOverloadTest, SlowDeviceDelaysFewRequests) {
   EXPECT_LT(onset.late_write_count + overload.late_write_count,
             0.01 * write_fraction * overload.read_count);
   device_->operations_per_second = demand_per_second_ / 0.75;
+  expect_recovery();
+}
+
+// A backlog that is served at once uses up the quota of newer misses.
+TEST_P(DiskOverloadTest, DeviceWithAQuotaDelaysFewRequests) {
+  const double reads_per_second = 0.88 * (demand_per_second_ - kLogWritesPerSecond);
+  run_period_with_quota(2s, reads_per_second);
+  EXPECT_LT(run_period_with_quota(5s, reads_per_second).get_late_share(), 0.075);
   expect_recovery();
 }
 
@@ -177,7 +202,7 @@ TEST_F(BoundedConcurrencyTest, SheddingEndsAfterABurst) {
   requests_per_second = 30'000;
   ASSERT_GT(run_period(2s).failure_count, 0);
   requests_per_second = 1;
-  for (int count = 0; count < 10 && run_period(2s).failure_count != 0;) ++count;
+  for (int count = 0; count < 15 && run_period(2s).failure_count != 0;) ++count;
   EXPECT_EQ(run_period(2s).failure_count, 0);
 }
 

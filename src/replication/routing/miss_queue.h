@@ -104,6 +104,8 @@ class MissQueue {
   OverflowDetector overflow_;
   State state_ = State::in_order;
   MonotonicTime last_long_time_;  // When the length last exceeded the limit.
+  MonotonicTime overload_start_;  // Since when it has done so without a long gap.
+  MonotonicTime shedding_start_;
   MonotonicTime shedding_end_ = MonotonicTime::min();
   Counter& wait_count_ = register_counter("widecore_replica_queued_misses_total",
                                           "Cache misses that waited for room at the disk.");
