@@ -9,6 +9,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [New requests are read last](design/admission-order.md)
 - [Shedding that verifies its cause](design/verified-shedding.md)
 - [Throttling the lookups of a congested connection](design/lookup-throttle.md)
+- [Keeping lookups on time while a core sheds](design/low-latency-shedding.md)
 - [The client's limit on requests in flight](design/client-limit.md)
 - [Aliases](design/aliases.md)
 - [Atomic repair of large partitions](design/atomic-partition-copies.md)

@@ -10,6 +10,13 @@ namespace {
 constexpr size_t kMaxExecutingWritesOfShedKey = 64;
 // The checks that a queue may remain long before it is shed.
 constexpr int kGraceCheckCount = 2;
+// In the LowLatencyMode. A lookup waits for several loop iterations of two cores, and their length
+// follows the requests that each of them admits.
+constexpr Duration kLowLatencyTargetDelay = 300us;
+constexpr size_t kLowLatencyTurnsPerIteration = 3;
+// The mode rejects more requests than it must, so it spares writes, also those that were deferred.
+// Other modes do not: a write costs as much as several lookups, so throughput would fall.
+constexpr Duration kLowLatencyWriteDelay = 250ms;
 // Responses to the requests of one turn can share a send.
 constexpr size_t kRequestsPerTurn = 8;
 // How often admission resumes for a key that KeyPacer limits.
@@ -36,6 +43,10 @@ constexpr size_t kMinMissLimit = 64;
 constexpr size_t kMaxMissLimit = 1024;
 // Waiting misses lend at most this multiple of the ordinary pool. Each still uses a few kilobytes.
 constexpr size_t kMaxLentPoolFactor = 3;
+
+bool is_lookup(const AdmissionQueue::Request& request) {
+  return request.statement_kind == cql::StatementKind::lookup;
+}
 
 size_t get_queued_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + (request.frame_permit ? 0 : request.body.capacity());
@@ -236,7 +247,13 @@ Task<> AdmissionQueue::dispatch_requests() {
         has_active_flows() ? get_cached_time() + kReserveInterval : kNoDeadline;
     if (is_shedding_key) deadline = get_cached_time() + kPacingInterval;
     co_await work_available_.wait_until(deadline);
+    size_t turn_count = 0;
     do {
+      if (low_latency_mode_.is_enabled() && turn_count++ == kLowLatencyTurnsPerIteration)
+          [[unlikely]] {
+        co_await sleep_for({});
+        turn_count = 1;
+      }
       co_await wait_for_admission_turn();
     } while (serve_pools());
   }
@@ -348,6 +365,10 @@ void AdmissionQueue::admit_first_request(Permit permit) {
   Flow& flow = *permit.flow;
   flow.executing_bytes += permit.bytes;
   ++flow.executing_count;
+  if (flow.group == &get_ordinary_group()) {
+    low_latency_mode_.count_request(is_lookup(flow.requests.front()));
+    if (flow.last_admission_time < last_check_time_) low_latency_mode_.count_served_flow();
+  }
   flow.last_admission_time = get_cached_time();
   flow.group->rule.count_admission();
   const bool is_bulk = flow.pool == &get_pool(RequestClass::bulk);
@@ -360,31 +381,41 @@ void AdmissionQueue::admit_first_request(Permit permit) {
   client.execute_request(std::move(request), permit);
 }
 
-bool AdmissionQueue::remove_overdue_requests(Flow& flow) {
+bool AdmissionQueue::is_overdue(Flow& flow, Request& request) {
   const MonotonicTime now = get_cached_time();
+  const Duration delay = now - std::max(request.arrival_time, request.client->resume_time_);
+  // Drivers fail all executions of a statement that they could not prepare.
+  if (request.header.opcode == protocol::Opcode::prepare) return false;
+  if (flow.group != &get_ordinary_group()) return delay > kTargetDelay;
+  const bool has_low_target =
+      low_latency_mode_.is_enabled() &&
+      request.arrival_time - flow.last_admission_time < low_latency_mode_.get_light_flow_gap();
+  if (delay <= (has_low_target ? kLowLatencyTargetDelay : kTargetDelay)) return false;
+  // Bulk requests are not shed, and their flow is still the ordinary one.
+  if (request.client->classify_request(request) == RequestClass::bulk ||
+      flow.group != &get_ordinary_group()) {
+    return false;
+  }
+  return !low_latency_mode_.is_enabled() || is_lookup(request) || delay > kLowLatencyWriteDelay;
+}
+
+bool AdmissionQueue::remove_overdue_requests(Flow& flow) {
   Group& group = *flow.group;
   while (flow.is_linked() && group.rule.is_active()) {
     Request& oldest = flow.requests.front();
-    Client& client = *oldest.client;
-    // Drivers fail all executions of a statement that they could not prepare.
-    if (now - std::max(oldest.arrival_time, client.resume_time_) <= kTargetDelay ||
-        oldest.header.opcode == protocol::Opcode::prepare) {
-      break;
-    }
-    if (flow.pool == &get_pool(RequestClass::ordinary) && flow.heavy_key == nullptr) {
-      // Bulk requests are not shed, and their flow is still the ordinary one.
-      if (client.classify_request(oldest) == RequestClass::bulk || flow.group != &group) break;
-    }
-    if (group.rule.get_state() == SheddingRule::State::shedding) {
-      client.reject_request(*dequeue_request(pop_request(flow)), flow.heavy_key);
-    } else if (oldest.must_keep_order) {
-      break;
+    const bool is_shedding = group.rule.get_state() == SheddingRule::State::shedding;
+    if (!is_overdue(flow, oldest) || (!is_shedding && oldest.must_keep_order)) break;
+    group.rule.count_overdue_request();
+    if (&group == &get_ordinary_group()) low_latency_mode_.count_request(is_lookup(oldest));
+    pop_request(flow);
+    if (is_shedding) {
+      Client& client = *oldest.client;
+      client.reject_request(*dequeue_request(oldest), flow.heavy_key);
     } else {
       oldest.deferring_flow = &flow;
-      group.deferred_requests.push_back(pop_request(flow));
+      group.deferred_requests.push_back(oldest);
       ++group.deferred_count;
     }
-    group.rule.count_overdue_request();
     if (should_yield()) return false;
   }
   return true;
@@ -393,10 +424,11 @@ bool AdmissionQueue::remove_overdue_requests(Flow& flow) {
 void AdmissionQueue::release_deferred_requests(Group& group) {
   const SheddingRule::State state = group.rule.get_state();
   if (state == SheddingRule::State::verifying) return;
+  const bool spares_writes = &group == &get_ordinary_group() && low_latency_mode_.is_enabled();
   for (; group.deferred_count > 0; --group.deferred_count) {
     Request& request = group.deferred_requests.pop_front();
     Flow& flow = *request.deferring_flow;
-    if (state == SheddingRule::State::queueing) {
+    if (state == SheddingRule::State::queueing || (spares_writes && !is_lookup(request))) {
       push_request(flow, request);
     } else {
       Client& client = *request.client;
@@ -444,16 +476,19 @@ Duration AdmissionQueue::get_check_interval() const {
 
 // Shedding starts late, so that neither a pause nor a client with bounded concurrency causes
 // errors.
-bool AdmissionQueue::check_group(Group& group) {
+bool AdmissionQueue::check_group(Group& group, Duration elapsed) {
   const size_t length = group.length + group.deferred_count;
   const bool is_long = length >= kMinOverloadedLength;
   group.long_check_count = is_long ? group.long_check_count + 1 : 0;
   // A full queue cannot grow, so its length shows no trend.
   const bool is_draining = length < std::exchange(group.previous_length, length) && !is_congested_;
   const bool is_verifying = group.rule.get_state() == SheddingRule::State::verifying;
+  const bool is_ordinary = &group == &get_ordinary_group();
+  const SheddingRule checked_rule = group.rule;
   group.rule.check_queue(
       length, is_verifying ? is_long : group.long_check_count > kGraceCheckCount && !is_draining);
   if (options_.max_queue_delay == Duration::zero()) group.rule = {};
+  if (is_ordinary) low_latency_mode_.update_mode(checked_rule, group.rule.get_state(), elapsed);
   release_deferred_requests(group);
   return group.rule.is_active() || is_long;
 }
@@ -466,12 +501,12 @@ void AdmissionQueue::check_queues() {
   for (HeavyFlow& heavy : heavy_flows_) {
     const SheddingRule& rule = heavy.group.rule;
     heavy.flow.pacer.update_limit(rule.get_admission_count(), rule.get_overdue_count(), elapsed);
-    check_group(heavy.group);
+    check_group(heavy.group, elapsed);
   }
   bool needs_check = !heavy_flows_.empty();
   for (Pool& pool : pools_) {
     if (&pool == &get_pool(RequestClass::bulk)) continue;
-    needs_check |= check_group(pool.group);
+    needs_check |= check_group(pool.group, elapsed);
     // Rejections do not wait for memory.
     IntrusiveList<Flow> unchecked_flows;
     unchecked_flows.splice_back(pool.active_flows);

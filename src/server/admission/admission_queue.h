@@ -16,6 +16,7 @@
 #include "runtime/synchronization.h"
 #include "server/admission/bulk_limit.h"
 #include "server/admission/key_pacer.h"
+#include "server/admission/low_latency_mode.h"
 #include "server/admission/shedding_rule.h"
 
 namespace widecore::server {
@@ -46,7 +47,8 @@ class AdmissionQueue {
  public:
   class Client;
 
-  // While its SheddingRule is active, a request that has waited longer is overdue.
+  // While its SheddingRule is active, a request that has waited longer is overdue. The
+  // LowLatencyMode has other targets.
   static constexpr Duration kTargetDelay = 2ms;
   // A shorter queue is back-pressure: its clients probably wait for responses before they send
   // more.
@@ -125,6 +127,9 @@ class AdmissionQueue {
 
   // It is true while the queue has little space, so that input should stay in the kernel.
   const bool& get_congestion_flag() const { return is_congested_; }
+
+  // If true, the connections that are shed must not delay their other requests to save CPU time.
+  bool is_low_latency_mode_enabled() const { return low_latency_mode_.is_enabled(); }
 
   // The ordinary requests of a bulk load wait like those of the bulk class: they are not shed, and
   // are no sign of overload.
@@ -208,13 +213,16 @@ class AdmissionQueue {
   size_t compute_lent_bytes(const Pool& pool) const;
   bool has_active_flows() const;
   bool can_execute_more(const Flow& flow) const;
-  // Rejects or defers them. Returns false if it stopped before the last one, in order not to stall
-  // the core.
+  Group& get_ordinary_group() { return get_pool(RequestClass::ordinary).group; }
+  // `request` is the first of `flow`. This may classify it.
+  bool is_overdue(Flow& flow, Request& request);
+  // Rejects or defers the overdue requests. Returns false if it stopped before the last one, in
+  // order not to stall the core.
   bool remove_overdue_requests(Flow& flow);
   // Rejects the deferred requests or returns them to their flows, if the verification has ended.
   void release_deferred_requests(Group& group);
   // Returns whether `group` needs further checks.
-  bool check_group(Group& group);
+  bool check_group(Group& group, Duration elapsed);
   Duration get_check_interval() const;
   void check_queues();
   void update_bulk_limit();
@@ -233,6 +241,7 @@ class AdmissionQueue {
   Timer check_timer_;
   Timer expiry_timer_{[this] { expire_starved_requests(); }};
   MonotonicTime last_check_time_;
+  LowLatencyMode low_latency_mode_;  // Of the ordinary group.
   BulkLimit bulk_limit_;
   Timer bulk_timer_{[this] { update_bulk_limit(); }};  // Armed while there are bulk requests.
   Histogram& queue_delay_;

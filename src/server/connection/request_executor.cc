@@ -146,7 +146,7 @@ void RequestExecutor::reject_request(const QueuedRequest& request, const HeavyKe
   Bytes rejection = services_.rejection_frames.get_overloaded_frame();
   if (heavy_key == nullptr) {
     services_.metrics.shed_requests.increment();
-    writer_.record_overload();
+    if (!services_.admission.is_low_latency_mode_enabled()) writer_.record_overload();
   } else {
     services_.hot_keys.record_rejection({heavy_key->table_id, heavy_key->token, heavy_key->bytes},
                                         heavy_key->is_write);
