@@ -24,6 +24,7 @@ from harness.frames import (
     Opcode,
     RawConnection,
     make_execute_frame,
+    make_query_frame,
     prepare_statement,
 )
 
@@ -127,6 +128,9 @@ def test_rejected_writes_store_nothing(start_cluster: StartCluster, is_one_parti
         insert = prepare_statement(connection, "INSERT INTO ks.rows (key, position) VALUES (?, ?)")
         send_writes(range(2000))
         read_responses(2000)
+        # A connection without recent reads is a bulk load, which waits instead of being shed.
+        read = make_query_frame("SELECT key FROM system.local")
+        assert connection.exchange_frame(read).opcode == Opcode.RESULT
         with pause_node(peers[0]), pause_node(peers[1]):
             send_writes(range(2000, 12_000))
             read_responses(2001)
