@@ -70,7 +70,7 @@ With 0 the replay took 15 s instead of 9, so the late reads summed to 20 instead
 | A device that is 75% busy stalls for 100 ms: refused reads | 1,560; 1,601 | 0; 221. One of eight runs still refused 346 with the C++ client, because the backlog outlasted 500 ms |
 | The same: late or refused reads in that second | 2.0%; 2.0% | 3.5%; 3.7% |
 | The device serves 88%: late or refused reads in the second second | 5.9% to 10.0% in 12 runs, one of which failed | 4.9% to 7.6% in 40 runs of the final queue |
-| The same: late writes, where the test allows 9 | 0 to 5, and up to 16 after other changes of the schedule | 0 to 6; none in 28 of those runs |
+| The same: late writes, where the test allows 9 | 0 to 5, and up to 16 after other changes of the schedule | 0 to 6 in those runs. With the later change "Steer the read depth of all cores by one latency target", 0 to 2 in 48 runs, and at most 7.4% late reads |
 
 The late writes fell at the onset. `ReadQueue` waited for more slow reads than its depth of 32, and then lowered that depth, although only about 10 reads were in flight. It now uses that number for both.
 Above the target it adds half a read in each period instead of one, which lowers the device's queue from 1.45 to 1.27 ms (calculated), and the late reads by one point.
