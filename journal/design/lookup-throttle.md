@@ -30,6 +30,21 @@ It shed when a connection's backlog had doubled and took 1 s to deliver. These a
   demanded growth by an eighth of the responses in six consecutive checks. It passed twelve seeds, and after an unrelated change rejected 364 lookups of a closed loop of 300. Growth now only reorders.
 - A connection with five responses a second has too few samples for any trend. It also finds its window slowly: with 16 connections per core, 7 of 12 seeds served only 69% to 78% in seconds 2-4.
 
+## On real TCP
+
+Three nodes of one core, 128 connections each, stock routing, checked answers, and `htb` on the responses at half of their demand for 12 s. Three alternating runs; the new version was a development build.
+The capacity is 4,000 operations/s per core of 1,450 bytes each, which is an estimate.
+
+| Version | Successful reads in seconds 7-10, % of the capacity | Failed writes | Errors ended after |
+|---|---|---|---|
+| 0.4.0 | 33 to 51; 19 to 23; 13 to 20 | 26,373; 30,217; 29,993 | 0 s, over 3 s, 0 s |
+| With the throttle | 97 to 103; 96 to 103; 95 to 104 | 0; 0; 0 | 1 s in each |
+
+On a quiet machine with six nodes, every second had 89% to 99%, and no read was late from the second second after the event.
+
+In the simulator, the links between nodes share the limit. At thousands of lookups a second, their delay fills the request memory, and the admission queue sheds in time even without the throttle. So only the tests of
+`CongestedConnectionTest` at low rates, with a burst or with a blocked link fail without it. None of those sends unprepared lookups.
+
 ## Limits
 
 - When the load falls but the link stays slow, up to 2,048 old lookups are still served with its spare capacity. At 90 lookups a second that takes most of a minute, in which newer ones can time out.
