@@ -6,9 +6,10 @@
 
 **Cause.** A first write is dated by the previous purge fence or the table's creation. There was no fence, and the creation time is only in memory, so the write was dated at 0.
 
-**Open.** No fix was tried. It needs a durable creation time by the node's clock, and one that is too late would let deleted rows return. The refusal is the safe error.
+**Fix.** Until its first purge round, a node saves the same creation times to a file. Without that file the date is 0 again, which is the safe error.
 
-**Test.** Expected failure: `FirstWriteTimeTest.KnownIssueRestartBeforeTheFirstPurgeRoundFailsARestore`.
+**Cost.** One synced write for each table that is created before that round.
 
-**An attempt that was withdrawn.** The commit "Keep the creation times of tables until the first purge round" fixes this, and the next one reverts it. Its file write shifted the simulated schedule, so that
-`DiskOverloadTest.SlowDeviceDelaysFewRequests` (10 and 16 late writes, against a limit of 10) and `CoreCountTest.PowerLossAtAnyTimeLosesNothing` (too few interruptions) failed. Both depend on their seed, and must be fixed first.
+**Test.** `FirstWriteTimeTest.RestartBeforeTheFirstPurgeRoundFailsNoRestore`.
+
+**A first landing was withdrawn**, because its file write shifted the simulated schedules of `DiskOverloadTest` and `CoreCountTest`, which depended on them.

@@ -37,7 +37,7 @@ although the hold of the first had stopped all purging. Once all nodes are upgra
 and an independent model that tested upgrades restored purged rows. That was undone, so the needless refusal remains. Telling the two records apart needs a new format.
 
 A snapshot that is taken beside a down replica before the first purge round has no bound on the age of the deletions that it lacks, so its own table refused it after that round.
-The time of the first write now bounds them there too, unless a [restart has lost the creation time](restart-loses-creation-time.md). It is 0 for a table from an earlier release.
+The time of the first write now bounds them there too, since the [creation times are durable](restart-loses-creation-time.md). It is 0 for a table from an earlier release.
 
 ## Cost
 

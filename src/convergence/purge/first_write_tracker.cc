@@ -2,11 +2,14 @@
 
 #include "model/schema.h"
 #include "runtime/cross_core.h"
+#include "runtime/record_file.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/store.h"
 
 namespace widecore::convergence {
 namespace {
+
+constexpr RecordFormat kCreationTimesFormat{"WCCREATE", 1};
 
 std::vector<TableId> list_table_ids(const Schema& schema) {
   std::vector<TableId> table_ids;
@@ -17,6 +20,18 @@ std::vector<TableId> list_table_ids(const Schema& schema) {
 }
 
 }  // namespace
+
+Task<> FirstWriteTracker::load_creation_times() {
+  using Times = std::map<TableId, WallSeconds>;
+  creation_times_ = (co_await load_record_file<Times>(kCreationTimesFormat, creation_times_path_))
+                        .value_or(Times());
+}
+
+Task<> FirstWriteTracker::save_creation_times() {
+  const Semaphore::Permit permit = co_await save_mutex_.acquire();
+  std::ignore =
+      co_await save_record_file(kCreationTimesFormat, creation_times_path_, creation_times_);
+}
 
 void FirstWriteTracker::record_new_tables(const Schema& old_schema, const Schema& schema,
                                           WallSeconds time) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <string>
 #include <vector>
 
 #include "convergence/purge/purge_state.h"
+#include "runtime/synchronization.h"
 #include "runtime/task.h"
 
 namespace widecore {
@@ -23,7 +25,13 @@ inline constexpr uint16_t kFirstWriteFeatureLevel = 4;
 class FirstWriteTracker {
  public:
   // `stores` is by core id.
-  explicit FirstWriteTracker(std::vector<storage::Store*> stores) : stores_(std::move(stores)) {}
+  FirstWriteTracker(std::vector<storage::Store*> stores, std::string creation_times_path)
+      : stores_(std::move(stores)), creation_times_path_(std::move(creation_times_path)) {}
+
+  // Before the first purge round, only its creation dates the writes of a table. A failure of
+  // these two only makes the dates earlier.
+  Task<> load_creation_times();
+  Task<> save_creation_times();
 
   // The tables that `schema` adds have no write from before `time`.
   void record_new_tables(const Schema& old_schema, const Schema& schema, WallSeconds time);
@@ -39,7 +47,9 @@ class FirstWriteTracker {
 
  private:
   const std::vector<storage::Store*> stores_;
-  // Of the existing tables that were created during this run of the process.
+  const std::string creation_times_path_;
+  Semaphore save_mutex_{1};
+  // Of the existing tables that were created during this run of the process, or were loaded.
   std::map<TableId, WallSeconds> creation_times_;
 };
 

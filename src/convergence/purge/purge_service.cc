@@ -180,12 +180,13 @@ PurgeService::PurgeService(rpc::RpcService& rpc, cluster::ClockService& clock,
       cores_(std::move(cores)),
       options_(std::move(options)),
       clock_(clock),
-      first_writes_(list_stores(cores_)) {
+      first_writes_(list_stores(cores_), options_.state_path + "_creation_times") {
   clock_.set_purge_cutoff_function([this] { return get_state().get_min_write_time(); });
   clock_.set_purge_time_listener(std::bind_front(&PurgeService::record_backward_step, this));
 }
 
 Task<Result<>> PurgeService::load_state() {
+  co_await first_writes_.load_creation_times();
   Result<PurgeState> state = co_await load_state_file(options_.state_path, first_writes_);
   if (!state && state.error().code == ErrorCode::not_found) {
     state = PurgeState();
@@ -222,6 +223,10 @@ Task<> PurgeService::start_service() {
     first_writes_.record_new_tables(
         old_metadata.get_schema(), metadata.get_schema(),
         subtract_saturating(clock_.get_purge_seconds(), options_.margin));
+    if (get_state().get_min_write_time() == 0 &&
+        metadata.get_schema().next_table_id != old_metadata.get_schema().next_table_id) {
+      spawn(first_writes_.save_creation_times());
+    }
     PurgeState addition =
         collect_former_horizons(get_state(), old_metadata.get_schema(), metadata.get_schema());
     if (addition != PurgeState(addition.get_reset()))

@@ -1,6 +1,4 @@
 // The time of a table's first write, which bounds what the table can have purged.
-#include <gtest/gtest-spi.h>
-
 #include "convergence/purge/purge_gate.h"
 #include "runtime/record_file.h"
 #include "simulation/backup/backup_fixture.h"
@@ -39,8 +37,7 @@ TEST_F(FirstWriteTimeTest, DeletionBeforeAnInterruptedUpgradeReturnsNoPurgedRow)
   EXPECT_THAT(select_rows("SELECT JSON * FROM ks.t"), testing::IsEmpty());
 }
 
-// A known issue: the creation time of a table is not durable.
-TEST_F(FirstWriteTimeTest, KnownIssueRestartBeforeTheFirstPurgeRoundFailsARestore) {
+TEST_F(FirstWriteTimeTest, RestartBeforeTheFirstPurgeRoundFailsNoRestore) {
   execute_queries(
       {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
   // No purge round runs while node 2 is isolated.
@@ -57,7 +54,7 @@ TEST_F(FirstWriteTimeTest, KnownIssueRestartBeforeTheFirstPurgeRoundFailsARestor
   simulation_.run_for(20s);
   const std::string error =
       get_command_error(0, "restore", {{"name", "backup"}, {"table", "ks.t"}, {"into", "target"}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may have purged deletions");
+  EXPECT_EQ(error, "");
 }
 
 }  // namespace

@@ -436,8 +436,7 @@ TEST_F(PurgeBetweenSnapshotsTest, SnapshotBesideAnIsolatedReplicaIsRestoredAfter
   EXPECT_EQ(get_command_error(0, "restore", {{"name", "backup"}}), "");
 }
 
-// A known issue: a restart loses the creation time of the table.
-TEST_F(PurgeBetweenSnapshotsTest, KnownIssueRestartBeforeTheFirstPurgeRoundRefusesASnapshot) {
+TEST_F(PurgeBetweenSnapshotsTest, SnapshotBeforeTheFirstPurgeRoundIsRestored) {
   execute_queries(
       {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
   cluster_.get_machine(2).cut_power();
@@ -445,8 +444,7 @@ TEST_F(PurgeBetweenSnapshotsTest, KnownIssueRestartBeforeTheFirstPurgeRoundRefus
   take_snapshot(0);
   start_node(2);
   simulation_.run_for(20s);
-  const std::string error = get_command_error(0, "restore", {{"name", "backup"}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may have purged deletions");
+  EXPECT_EQ(get_command_error(0, "restore", {{"name", "backup"}}), "");
 }
 
 // A known issue: a snapshot does not record that bound.

@@ -96,7 +96,7 @@ TEST_F(RestoreAfterUpgradeTest, RoundDuringTheUpgradeDatesCopiedDataAtTimeZero) 
     schema.feature_level = kEarlierFeatureLevel;
     PurgeState learned_state;
     learned_state.raise_min_write_time(services.purge_gate->get_state().get_min_write_time());
-    convergence::FirstWriteTracker tracker({services.store.get()});
+    convergence::FirstWriteTracker tracker({services.store.get()}, "/data/unused");
     co_await tracker.collect_first_write_times(learned_state, schema, addition);
   });
   const TableId table_id = get_metadata().get_schema().find_table("ks", "t")->table_id;
