@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "backup/snapshot_format.h"
 #include "simulation/backup/cluster_backup_fixture.h"
 
 namespace widecore::server {
@@ -111,6 +112,23 @@ TEST_F(CounterRestoreTest, RestoreOfItsOwnSnapshotDoesNotCloseATableToOthers) {
   run_on_all_nodes("restore", {{"name", "own"}});
   run_on_all_nodes("restore", make_restore_arguments("early"));
   expect_totals(101);
+}
+
+TEST_F(CounterRestoreTest, SnapshotIsNotCaughtUpIfItsOwnWritesMayBeUndelivered) {
+  SimulatedMachine& machine = cluster_.get_machine(0);
+  const auto count_caught_up_ranges = [&](const std::string& name) {
+    const auto snapshot =
+        simulation_.run_task(machine, [&] { return backup::load_snapshot("/data", name); });
+    return std::ranges::count_if(snapshot.value().manifest.origin->placements.at("ks").ranges,
+                                 &backup::ReplicatedRange::is_caught_up);
+  };
+  EXPECT_GT(count_caught_up_ranges("late"), 0);
+
+  start_command(0, "snapshot", {{"name", "last"}, {"allow_stale_schema", "true"}});
+  while (machine.get_disk().list_files("/data/snapshots/last").empty()) simulation_.run_for(10us);
+  cluster_.isolate_node(0);
+  ASSERT_OK(wait_for_result());
+  EXPECT_EQ(count_caught_up_ranges("last"), 0);
 }
 
 }  // namespace
