@@ -33,6 +33,7 @@ from harness.load import create_records_table, find_wrong_keys, write_records
 
 ARCHIVES = sorted((Path(__file__).parent / "fixtures").glob("*.tar.xz"))
 FIRST_ARCHIVE_WITH_COUNTERS = "version8"  # It also has an alias.
+FIRST_ARCHIVE_WITH_BATCHES = "version9"
 # The metadata holds the node's address. In a private network namespace it is always free.
 NODE_ADDRESS = "127.0.18.11"
 MAX_TTL_S = 20 * 365 * 86400
@@ -79,6 +80,15 @@ def write_compressed_tables(session: Session) -> None:
             session.execute(insert, (max(row - 20, 0), row, make_text(row)))
 
 
+def write_batch_snapshot(session: Session, node: Node) -> None:
+    """The hold of an earlier snapshot retains the batch, so this one has a batch file."""
+    session.execute("CREATE TABLE pairs (key int PRIMARY KEY)")
+    inserts = "".join(f"INSERT INTO pairs (key) VALUES ({key}); " for key in (1, 2))
+    session.execute(f"BEGIN BATCH {inserts}APPLY BATCH")
+    node.run_admin_command("snapshot", "--name=pairs", "--table=ks.pairs")
+    assert any(path.stat().st_size for path in node.data_directory.glob("snapshots/*/*.batches"))
+
+
 def write_archive(path: Path) -> None:
     """Leaves rows and tombstones both in SSTables and in the commit log."""
     with (
@@ -115,6 +125,7 @@ def write_archive(path: Path) -> None:
         write_records(session, range(50, 100))
         session.execute("DELETE FROM records WHERE key = 2")
         session.execute("UPDATE totals SET total = total + 2 WHERE key = 0")
+        write_batch_snapshot(session, node)
         node.kill_process()
         with tarfile.open(path, "w:xz") as archive:
             archive.add(node.data_directory, "data")
@@ -135,6 +146,10 @@ def test_node_reads_an_archived_data_directory(archive: Path, tmp_path: Path) ->
             assert select_rows(session, "SELECT total FROM totals") == [(8,)]
             assert select_rows(session, "SELECT count(*) FROM current") == [(98,)]
             session.execute("DROP ALIAS current")
+        if archive.name >= FIRST_ARCHIVE_WITH_BATCHES:
+            session.execute("TRUNCATE pairs")
+            cluster.nodes[0].run_admin_command("restore", "--name=pairs")
+            assert sorted(select_rows(session, "SELECT key FROM pairs")) == [(1,), (2,)]
         session.execute("TRUNCATE records")
         [table] = cluster.nodes[0].run_admin_command("restore", "--name=backup")["tables"]
         # A snapshot of version 1 does not record its ranges.
