@@ -33,10 +33,34 @@ would rest on clocks, so one full scan follows the pause.
 **A second one.** Core 0 first sent all 256 reads of a scan at once. They were relayed to the other cores, filled the limit for relayed reads, and a
 client's batch failed with `Overloaded`. Each read now starts on its owning core, and only a long round trip raises their number above 32 for each core.
 
+**What a tester found.** An independent model attacked the first version on real processes. All restores that it checked were correct, but:
+
+| Case | Fix |
+|---|---|
+| Windows of 2 and 4 s timed out healthy batches | A batch keeps half of its timeout |
+| A node behind one broken link never paused, so 3 of 4 backups failed after 22 to 40 s | Other nodes relay the request. Both repetitions then took 4 s. |
+| 64 hot partitions of 6 MB exceeded the 32 views, and a backup took 77 and 112 s instead of 1.2 s | 128 views, with smaller first pages: one run with partitions of 2 MB took 2.9 s. That only moves the limit, which pinned table states would remove. |
+
 ## Costs and limits
 
-- A batch with a timeout below the pause fails. While a backlog is read, closed-loop clients get one batch for each window.
+- A batch waits for at most half of its timeout. If no round fits into that, the backup fails. While a backlog is read, closed-loop clients get one batch for each window.
 - One node reads all those partitions. If the cluster's batches outpace it, they are throttled until it has caught up.
 - Each node's snapshot has all partitions that any batch has written since its oldest hold, and an incremental one does not compare them with its base.
 - A large partition that batches keep changing is saved about three times. A row above 127 MiB in it now fails a snapshot too.
 - A quorum may lack a deletion at `ONE`. So a snapshot with such partitions counts as having only the deletions before the purge horizon.
+
+## Measurements
+
+Three nodes of one core, in the release build of the first version, on a machine that others kept busy. Closed-loop clients kept 96 requests in
+flight, and each batch wrote one of 50 hot partitions and a new one. There was only one run of each, so these show gross effects.
+
+| Work | Mutations | Partitions |
+|---|---|---|
+| A backup beside about 8,000 batches per second: seconds, MB | 0.75, 1.1 | 0.73, 0.9 |
+| Its slowest batch, ms | 26 | 80 |
+| Three concurrent snapshots after 10 s of about 6,000 batches per second under a hold: seconds, MB | 0.98, 28.7 | 3.51, 21.2 |
+| Their slowest batch, ms | 112 | 249 |
+| Batches per second meanwhile | 3,450 | 1,944 |
+| Restored rows with a state that never existed, of 96, in either case | 96 | 0 |
+
+Five rounds of the backup campaign with seed 2 found 544 violations before, and none after.

@@ -19,7 +19,7 @@ namespace {
 constexpr ConsistencyLevel kReadConsistency = ConsistencyLevel::each_quorum;
 constexpr size_t kMaxPendingBytes = 8_MiB;
 constexpr size_t kMaxReadKeyCount = 100'000;
-constexpr size_t kMaxViewCount = 32;
+constexpr size_t kMaxViewCount = 128;
 // A round that took longer is repeated without a pause, for as long as the rounds get shorter.
 constexpr Duration kShortRoundDuration = 200ms;
 // The window doubles after every second paused round that was no shorter than its predecessor.

@@ -135,7 +135,8 @@ class SegmentScanner {
 
   Task<Result<>> save_through_view(const ReplicaMap& map, PartitionKey key,
                                    replication::RequestOptions options) {
-    ReadCommand command{.key = key, .now = get_wall_seconds(), .bypass_cache = true};
+    ReadCommand command{
+        .key = key, .byte_limit = kViewStepBytes, .now = get_wall_seconds(), .bypass_cache = true};
     ByteBuffer unread_ranges;
     ByteBuffer start(kMinPosition);
     for (bool is_first = true;; is_first = false) {

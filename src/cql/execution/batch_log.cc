@@ -139,11 +139,10 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
   for (const TableMutation& item : mutations) {
     pause_end_time = std::max(pause_end_time, gate_.get_pause_end_time(item.table->keyspace));
   }
-  if (pause_end_time > get_monotonic_time()) {
-    co_await gate_.wait_for_resumption(std::min(pause_end_time, options.deadline));
-    if (get_monotonic_time() >= options.deadline) {
-      co_return make_error(ErrorCode::timeout, "the batch timed out while a backup delayed it");
-    }
+  if (const MonotonicTime now = get_monotonic_time(); pause_end_time > now) {
+    // The batch keeps half of its time, so the pause does not fail it.
+    co_await gate_.wait_for_resumption(
+        std::min(pause_end_time, now + (options.deadline - now) / 2));
   }
   const BatchGate::Admission admission(gate_);
   // The time of a fast clock would let a replay pass the cutoff of a deletion that followed it.

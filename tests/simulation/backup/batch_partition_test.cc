@@ -1,6 +1,8 @@
 // The partitions that logged batches write during a backup are saved in states that have existed.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
+#include "backup/batch_pause.h"
 #include "backup/held_batch_scanner.h"
 #include "cluster/cluster_service.h"
 #include "cql/execution/batch_log.h"
@@ -55,7 +57,9 @@ class BatchPartitionTest : public ClusterBackupTest {
     const simulation::DirectReply reply = co_await simulation::send_direct_request(
         cluster_.get_machine(client % cluster_.get_node_count()).get_address(), std::move(frame),
         30s);
-    EXPECT_OK(reply.message) << text;
+    if (batch_options_.empty()) {
+      EXPECT_OK(reply.message) << text;
+    }
     max_latency_ = std::max(max_latency_, get_monotonic_time() - start_time);
   }
   Task<> run_client(int client) {
@@ -65,9 +69,9 @@ class BatchPartitionTest : public ClusterBackupTest {
       co_await send_client_query(
           client, fmt::format("UPDATE ks.a SET plain = {} WHERE {}", number, first_row));
       co_await send_client_query(
-          client, fmt::format("BEGIN BATCH UPDATE ks.a SET logged = {0} WHERE {1}; UPDATE ks.b SET "
-                              "logged = {0} WHERE {2}; APPLY BATCH",
-                              number, first_row, second_row));
+          client, fmt::format("BEGIN BATCH {3} UPDATE ks.a SET logged = {0} WHERE {1}; UPDATE ks.b "
+                              "SET logged = {0} WHERE {2}; APPLY BATCH",
+                              number, first_row, second_row, batch_options_));
       ++batch_count_;
     }
     --running_client_count_;
@@ -140,6 +144,7 @@ class BatchPartitionTest : public ClusterBackupTest {
     }));
   }
 
+  std::string batch_options_;  // If set, requests may fail.
   bool is_load_running_ = false;
   int running_client_count_ = 0;
   int batch_count_ = 0;
@@ -170,6 +175,42 @@ TEST_F(BatchPartitionTest, BackupUnderLoadEndsWithDistantNodes) {
   }
   back_up_and_restore_under_load();
   expect_states_that_existed();
+}
+
+TEST_F(BatchPartitionTest, BackupUnderLoadEndsBesideABrokenLink) {
+  start_load();
+  simulation_.partition_machines(cluster_.get_machine(1), cluster_.get_machine(2));
+  const Result<Json> result = run_command(1, "backup-create", add_location());
+  simulation_.heal_network();
+  stop_load_and_truncate();
+  ASSERT_OK(result);
+  simulation_.run_for(10s);
+  ASSERT_OK(run_command(0, "backup-restore", add_location()));
+  expect_states_that_existed();
+}
+
+TEST_F(BatchPartitionTest, PauseThatExceedsTheTimeoutFailsNoBatch) {
+  start_load();
+  const auto wait_for_timeouts = []() -> Task<Result<>> {
+    co_await sleep_for(10s);
+    co_return Result<>();
+  };
+  ASSERT_OK(simulation_.run_task(cluster_.get_machine(1), [&] {
+    return backup::run_with_paused_batches(cluster_.get_node(1).get_backup_context(), {"ks"}, 4s,
+                                           wait_for_timeouts());
+  }));
+  stop_load_and_truncate();
+  EXPECT_GT(max_latency_, 900ms);
+}
+
+// It fails once the bug is fixed. See docs/known-issues.md.
+TEST_F(BatchPartitionTest, KnownIssueBatchesWithShortTimeoutsFailABackup) {
+  enlarge_partitions();
+  start_load();
+  batch_options_ = "USING TIMEOUT 10ms";
+  const std::string error = get_command_error(1, "backup-create", add_location());
+  stop_load_and_truncate();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "faster than this node could read them");
 }
 
 TEST_F(BatchPartitionTest, BackupUnderLoadEndsBesideASlowClock) {
