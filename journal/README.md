@@ -79,6 +79,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Cost that followed the stored size](design/size-limits.md)
 - [The slow-request log](design/slow-request-log.md)
 - [Batching socket I/O](design/socket-batching.md)
+- [Batching that follows the network's delay](design/network-batching.md)
 - [SSTable compression](design/sstable-compression.md)
 - [SSTable layout: block size, compression, files and the manifest](design/sstable-layout.md)
 - [Statement ids and schema changes](design/statement-ids.md)
