@@ -260,9 +260,23 @@ class Scenario {
     RETURN_IF_ERROR(
         retry_client_task("schema change", [this] { return workload_.change_schema(); }));
     RETURN_IF_ERROR(retry_until_success("schema agreement", [this] { return check_schema(); }));
-    return retry_client_task("successful requests at ALL", [this] {
+    const auto access_all = [this] {
       return workload_.access_all_partitions(ConsistencyLevel::all);
-    });
+    };
+    const Result<> result = retry_client_task("successful requests at ALL", access_all);
+    const NetworkOptions& network = settings_.network;
+    if (result || !get_verdict() || network.spike_probability == 0 ||
+        2 * network.max_spike < settings_.request_timeout) {
+      return result;
+    }
+    // The spikes of one round trip can exceed `request_timeout`, so a correct cluster can fail
+    // every attempt. Without spikes, it must pass the first.
+    simulation_.set_network_options({.max_latency = network.max_latency});
+    simulation_.run_for(settings_.request_timeout);
+    const bool has_succeeded = simulation_.run_task(cluster_.get_client_machine(), access_all);
+    simulation_.set_network_options(network);
+    RETURN_IF_ERROR(get_verdict());
+    return has_succeeded ? Result<>() : result;
   }
 
   Result<> check_rebuilds() {
