@@ -20,7 +20,7 @@ constexpr Duration kPollInterval = 5ms;
 // For each acknowledged response, so the window changes by half in a round trip. It falls faster
 // if the delay is a multiple of its target.
 constexpr double kWindowStep = 0.5;
-// Unless the rule applies to the connection, its window has at least this part of its backlog.
+// Unless the rule is active and the backlog has grown, a window has at least this part of it.
 constexpr size_t kMinWindowDivisor = 4;
 // While the rule sheds, a lookup that has waited longer is overdue.
 constexpr Duration kMaxQueueDelay = 50ms;
@@ -28,6 +28,12 @@ constexpr Duration kMaxQueueDelay = 50ms;
 constexpr Duration kIdleTimeout = 1s;
 // With this much unsent output, the OutputLimiter may have left requests unread.
 constexpr size_t kMinBackloggedBytes = 128_KiB;
+// The initial backlog omits the requests in transit, and those of a closed loop drift between its
+// connections. So a backlog counts as unbounded only above this multiple of it and this minimum.
+constexpr size_t kUnboundedBacklogFactor = 2;
+constexpr size_t kMinUnboundedBacklog = 64;
+// The rule applies to a smaller backlog for this long after each new peak.
+constexpr Duration kGrowthTimeout = 1s;
 
 size_t get_waiting_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + request.body.capacity();
@@ -48,10 +54,11 @@ struct LookupThrottle::Congestion {
   size_t unacknowledged_count = 0;
   double window = 1;
   Timer poll_timer;
-  // A closed loop on this connection cannot exceed it. The rule applies only once the backlog has,
-  // so such a client is not shed for others.
+  // The peak of a closed loop soon stops rising, so such a client is not shed for others.
   size_t initial_backlog = 0;
-  bool has_backlog_grown = false;
+  size_t peak_backlog = 0;
+  std::optional<MonotonicTime> last_growth_time;
+  bool is_backlog_unbounded = false;
   // Of the last sample, and since then.
   size_t sampled_backlog = 0;
   size_t acknowledged_count = 0;
@@ -95,7 +102,8 @@ void LookupThrottle::start_congestion() {
   congestion.unacknowledged_responses.push_back({get_output_end_offset(), count});
   congestion.unacknowledged_count = count;
   congestion.window = std::max(1.0, static_cast<double>(count) / kMinWindowDivisor);
-  congestion.initial_backlog = congestion.sampled_backlog = compute_backlog();
+  congestion.initial_backlog = congestion.peak_backlog = congestion.sampled_backlog =
+      compute_backlog();
   congestion.last_wait_time = get_cached_time();
   congestion.poll_timer.set_callback([this] { poll_socket(); });
   congestion.poll_timer.arm_after(kPollInterval);
@@ -138,9 +146,14 @@ void LookupThrottle::poll_socket() {
     if (is_delay_unrelated(delivery)) return end_congestion();
     update_window(delivery);
   }
-  if (const size_t backlog = compute_backlog(); backlog > congestion.initial_backlog) {
-    congestion.initial_backlog = backlog;
-    congestion.has_backlog_grown |= socket_.get_unsent_bytes() < kMinBackloggedBytes;
+  if (const size_t backlog = compute_backlog(); backlog > congestion.peak_backlog) {
+    congestion.peak_backlog = backlog;
+    if (socket_.get_unsent_bytes() < kMinBackloggedBytes) {
+      congestion.last_growth_time = get_cached_time();
+      congestion.is_backlog_unbounded |=
+          backlog >
+          std::max(kUnboundedBacklogFactor * congestion.initial_backlog, kMinUnboundedBacklog);
+    }
   }
   serve_queue();
   if (get_cached_time() - congestion.last_wait_time > kIdleTimeout) return end_congestion();
@@ -171,7 +184,7 @@ LookupThrottle::Sample LookupThrottle::take_sample() {
   const size_t backlog = compute_backlog();
   const size_t previous_backlog = std::exchange(congestion.sampled_backlog, backlog);
   const size_t acknowledged_count = std::exchange(congestion.acknowledged_count, 0);
-  if (!congestion.has_backlog_grown) return {};
+  if (!congestion.last_growth_time) return {};
   return {backlog, static_cast<int64_t>(backlog - previous_backlog), acknowledged_count};
 }
 
@@ -180,14 +193,19 @@ void LookupThrottle::serve_queue() {
   SheddingRule& rule = monitor_.get_rule();
   const auto& lookups = congestion.waiting_lookups;
   const MonotonicTime now = get_cached_time();
-  const bool is_rule_applied = rule.is_active() && congestion.has_backlog_grown;
-  while (is_rule_applied && rule.get_state() == SheddingRule::State::shedding && !lookups.empty() &&
-         (now - lookups.front()->arrival_time > kMaxQueueDelay || monitor_.is_memory_full())) {
+  const bool is_growing =
+      congestion.last_growth_time && now - *congestion.last_growth_time < kGrowthTimeout;
+  const bool is_rule_applied = rule.is_active() && (congestion.is_backlog_unbounded || is_growing);
+  while (
+      is_rule_applied && rule.get_state() == SheddingRule::State::shedding && !lookups.empty() &&
+      ((congestion.is_backlog_unbounded && now - lookups.front()->arrival_time > kMaxQueueDelay) ||
+       monitor_.is_memory_full())) {
     rule.count_overdue_request();
     owner_.reject_lookup(*take_lookup(/*is_newest=*/false));
   }
+  const bool has_small_window = rule.is_active() && congestion.last_growth_time;
   const size_t window = std::max(static_cast<size_t>(congestion.window),
-                                 is_rule_applied ? 0 : compute_backlog() / kMinWindowDivisor);
+                                 has_small_window ? 0 : compute_backlog() / kMinWindowDivisor);
   while (!lookups.empty() && (executing_count_ + congestion.unacknowledged_count < window ||
                               monitor_.is_memory_full())) {
     if (is_rule_applied) rule.count_admission();

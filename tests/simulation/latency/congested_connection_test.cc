@@ -18,6 +18,7 @@ struct Counts {
   int success_count = 0;
   int rejection_count = 0;
   int timeout_count = 0;
+  int throttle_rejection_count = 0;  // Part of `rejection_count`.
 
   int get_failure_count() const { return rejection_count + timeout_count; }
 };
@@ -48,6 +49,8 @@ Task<> send_request(Client& client) {
   }
   if (result) EXPECT_EQ(result->get_row_count(), 1);
   Counts& counts = client.counts;
+  if (!result && result.error().message.contains("network is congested"))
+    ++counts.throttle_rejection_count;
   ++(result                                         ? counts.success_count
      : result.error().code == ErrorCode::overloaded ? counts.rejection_count
                                                     : counts.timeout_count);
@@ -251,6 +254,25 @@ TEST_F(CongestedConnectionTest, ClosedLoopIsNotShedAfterABurstOnItsConnection) {
   run_period(3s);
   run_period(10s);
   EXPECT_EQ(client.counts.get_failure_count(), 0);
+}
+
+TEST_F(CongestedConnectionTest, ClosedLoopsAreNotShedBesideAnOpenLoop) {
+  Client& open_loop = add_client();
+  const std::array closed_loops = {&add_client(), &add_client(), &add_client()};
+  limit_bandwidth(kBytesPerSecond / 4);
+  for (Client* client : closed_loops) {
+    client->timeout = 10s;
+    set_concurrency(*client, client == closed_loops[0] ? 16 : 64);
+  }
+  open_loop.requests_per_second = 6000;
+  run_period(15s);  // A starved lookup would time out.
+  ASSERT_GT(open_loop.counts.throttle_rejection_count, 0);
+  for (const Client* client : closed_loops) {
+    // The links between nodes share the limit, so the admission queue may reject a few requests.
+    EXPECT_EQ(client->counts.throttle_rejection_count, 0);
+    EXPECT_EQ(client->counts.timeout_count, 0);
+    EXPECT_GT(client->counts.success_count, 100 * client->counts.rejection_count);
+  }
 }
 
 TEST_F(CongestedConnectionTest, DistantClientIsNotThrottled) {
