@@ -313,6 +313,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Shedding of cache misses never ended for bounded clients](overload/miss-shedding-never-ends.md)
 - [The read depth stayed low on a slower disk](overload/read-depth-stays-low.md)
 - [The peer of a closed connection could stay blocked in a write for 107 s](overload/close-with-full-window.md)
+- [Closed loops were shed beside an open loop](overload/closed-loop-shed-beside-open-loop.md)
 - [Concurrent IN queries exhausted the memory](overload/concurrent-in-reads.md)
 - [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)
 - [Nodes of many cores made all reads late after a load](overload/many-cores-after-a-load.md)

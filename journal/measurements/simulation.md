@@ -344,3 +344,14 @@ When the joining node returned, it reported the later position, and the node beg
 The simulation still counts a node as recovered before a joining witness has checked it.
 
 **Seed 6684 of `85efcfc1`: a mistake in the simulation.** The simulated operator tracked only its last command. A cancellation ended while an earlier `decommission` was still being repeated, so the scenario took the topology for settled, and the node then left as requested. It now tracks all commands; the schedule of that seed had changed by then, so it could not confirm that.
+
+**Seed 293 of `331741a0`: a mistake in the simulation.** The liveness check needs 32 consecutive requests at `ALL` to succeed, in one of about 35 attempts. This seed has five replicas, a request timeout of 100 ms,
+and spikes of up to 50 ms on a fifth of all segments, which continue after the faults end. The first guess was stuck send pacing. A patched build repeated the check in the same cluster:
+
+| Condition | Attempts that passed | Mean send interval |
+|---|---|---|
+| Unchanged | 8 of 60 | 1.2 and 2.0 ms |
+| Pacing off | 7 of 60 | 0 |
+| Spikes off | 30 of 30 | 0.04 ms |
+
+So the verdict was chance. The check still runs as before. If it fails where two spikes can reach the timeout, one more attempt runs without spikes, and must pass.
