@@ -5,6 +5,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 ## Aliases
 
 - [A new field or column failed writes through an alias](aliases/added-field-fails-writes.md)
+- [Adding a table to an alias failed during a topology change](aliases/added-table-during-topology-change.md)
 - [A column that was dropped before the upgrade returns its values](aliases/column-dropped-before-upgrade.md)
 - [A completed batch was replayed into the next table](aliases/completed-batch-replayed.md)
 - [Completed batches made step 5 fail](aliases/completed-batches-block-removal.md)

@@ -85,6 +85,21 @@ class AliasTest : public testing::Test, protected ClusterFixture {
   }
 };
 
+TEST_F(AliasTest, TableIsAddedWhileThePlacementChanges) {
+  for (const size_t peer : {1, 2}) {
+    simulation.set_link_delay(cluster.get_machine(0), cluster.get_machine(peer), 10ms);
+  }
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_OK(execute_query(1, fmt::format("ALTER KEYSPACE ks WITH replication = {{'class': "
+                                           "'SimpleStrategy', 'replication_factor': {}}}",
+                                           2 + round % 2)));
+    simulation.run_for(round * 20ms);
+    EXPECT_OK(execute_query(0, kAddNewTable));
+    simulation.run_for(20s);
+    ASSERT_OK(execute_query(1, "ALTER ALIAS ks.a FOR v1"));
+  }
+}
+
 class AliasReadTest : public AliasTest, public testing::WithParamInterface<std::string_view> {};
 
 INSTANTIATE_TEST_SUITE_P(Restrictions, AliasReadTest,

@@ -38,12 +38,16 @@ Task<Result<bool>> check_table_has_items(cluster::ClusterService& cluster,
                               .row_limit = 1,
                               .byte_limit = kPageBytes,
                               .now = get_wall_seconds()};
-    CO_ASSIGN_OR_RETURN(ScanResult page,
-                        co_await coordinator.scan(*replica_map, command,
-                                                  {.consistency = consistency,
-                                                   .deadline = deadline,
-                                                   .has_blocking_read_repair = false,
-                                                   .schema_epoch = metadata->get_epoch()}));
+    Result<ScanResult> result = co_await coordinator.scan(*replica_map, command,
+                                                          {.consistency = consistency,
+                                                           .deadline = deadline,
+                                                           .has_blocking_read_repair = false,
+                                                           .schema_epoch = metadata->get_epoch()});
+    if (!result && result.error().code == ErrorCode::stale_metadata &&
+        co_await cluster.wait_for_epoch(metadata->get_epoch() + 1, deadline)) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(ScanResult page, std::move(result));
     if (std::ranges::any_of(page.partitions, has_items)) co_return true;
     if (!page.has_more) co_return false;
     first_token = page.partitions.back().token;
