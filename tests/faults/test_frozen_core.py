@@ -7,7 +7,12 @@ import pytest
 from faults.injection import freeze_core
 from harness.cluster import ClusterOptions, LocalCluster, wait_for_voters
 from harness.frames import Frame, Opcode, RawConnection, encode_bytes, make_query_frame
-from harness.known_issues import assert_promise, assert_promise_within, expect_failure
+from harness.known_issues import (
+    KnownIssueError,
+    assert_promise,
+    assert_promise_within,
+    expect_failure,
+)
 from harness.queries import (
     LONG_TIMEOUTS,
     connect_to_core,
@@ -35,6 +40,13 @@ def is_answered(connection: RawConnection, frame: Frame) -> bool:
     except TimeoutError:
         return False
     return True
+
+
+def is_answered_without_write_timeout(connection: RawConnection, statement: str) -> bool:
+    try:
+        return WRITE_TIMEOUT_ERROR not in str(list_errors(connection, [statement]))
+    except TimeoutError as error:
+        raise KnownIssueError("the write gets no response") from error
 
 
 @expect_failure("a multi-partition read awaits the other cores without a deadline")
@@ -89,7 +101,7 @@ def test_writes_beside_a_frozen_first_core_do_not_time_out(start_cluster: StartC
             peer.wait_until_suspended(node)
         assert_promise_within(
             RESPONSE_TIMEOUT_S,
-            lambda: WRITE_TIMEOUT_ERROR not in str(list_errors(connection, [insert])),
+            lambda: is_answered_without_write_timeout(connection, insert),
             "core 1 neither executes a write nor refuses it as retryable",
         )
 

@@ -44,6 +44,8 @@ def test_healthy_nodes_restart_beside_a_full_node(
         for path in small_node.data_directory.rglob("*.reserve"):
             path.unlink()
             path.mkdir()
+        # The DROP frees blocks, in which the node could otherwise save it.
+        (small_node.data_directory / "metadata" / "raft.tmp").mkdir()
     with fill_filesystem(small_node.data_directory):
         wait_until(lambda: "refusing writes" in small_node.read_log(), "the node refuses writes")
         session = scenario.cluster.open_session(healthy_nodes[0])
