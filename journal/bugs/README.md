@@ -322,6 +322,8 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Peers ignored their cached copies while a restarted node loaded its cache](overload/peers-bypass-their-copies-after-a-restart.md)
 - [A node crashed after it closed a client's connection](overload/sample-of-closed-socket.md)
 - [A saturated network collapses throughput, and multiplies hedges](overload/saturated-network.md)
+- [The client's write limit started seconds late for a node without results](overload/write-limit-starts-late.md)
+- [The client's limit loses its share to clients without a limit](overload/client-limit-loses-its-share.md)
 - [Shedding never ends for a saturating closed loop](overload/shedding-never-ends.md)
 - [A bulk load is shed if there are no lookups](overload/bulk-load-without-lookups-is-shed.md)
 - [Slow readers delayed small writes of other clients](overload/slow-readers-block-writes.md)

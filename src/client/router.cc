@@ -174,7 +174,7 @@ Task<Result<>> Router::refresh_topology() {
         old_pools.contains(address)
             ? old_pools[address]
             : std::make_shared<NodePool>(address, options_.connections_per_core, connector_,
-                                         create_path_throttles(query_throttle_));
+                                         create_path_throttles(query_throttle_, write_evidence_));
   }
   co_return {};
 }

@@ -11,6 +11,8 @@ constexpr Duration kLookupTargetLatency = 1200us;
 // Lookups that take about the target latency even on an idle core would keep the limit active.
 constexpr Duration kMaxLookupLimitDuration = 10s;
 
+constexpr Duration kMaxEvidenceAge = 1s;
+
 constexpr Duration kMinRateInterval = 50ms;
 constexpr size_t kMinRateResultCount = 8;
 
@@ -24,21 +26,45 @@ Duration get_min_overload_latency(RequestKind kind, Duration timeout) {
 
 }  // namespace
 
-PathThrottles create_path_throttles(std::shared_ptr<PathThrottle> query_throttle) {
+PathThrottles create_path_throttles(std::shared_ptr<PathThrottle> query_throttle,
+                                    std::shared_ptr<OverloadEvidence> write_evidence) {
   return {std::make_shared<PathThrottle>(), std::move(query_throttle),
-          std::make_shared<PathThrottle>()};
+          std::make_shared<PathThrottle>(std::move(write_evidence))};
 }
 
-std::optional<MonotonicTime> PathThrottle::check_admission(Duration timeout,
+// Writes wait for all their replicas' links, and a node behind a full link may return no result
+// for seconds. Its own detector would start the limit only after its queue has grown for that long.
+bool PathThrottle::matches_shared_evidence(Duration min_overload_latency, MonotonicTime now) const {
+  const OverloadEvidence& evidence = *shared_evidence_;
+  return evidence.time > start_time_ && now - evidence.time < kMaxEvidenceAge &&
+         in_flight_count_ > evidence.in_flight_count / 2 &&
+         now - last_result_send_time_ >= min_overload_latency && !limit_.is_active(now);
+}
+
+void PathThrottle::start_limit(Duration min_overload_latency, double results_per_second,
+                               MonotonicTime now) {
+  const Duration target = std::min(min_overload_latency, timeout_) / 2;
+  limit_.start(std::max(target, kLookupTargetLatency), results_per_second, now);
+  start_time_ = now;
+}
+
+std::optional<MonotonicTime> PathThrottle::check_admission(RequestKind kind, Duration timeout,
                                                            size_t session_call_count,
                                                            MonotonicTime now) {
   timeout_ = timeout;
   session_call_count_ = session_call_count;
+  if (shared_evidence_) {
+    const Duration min_overload_latency = get_min_overload_latency(kind, timeout);
+    if (matches_shared_evidence(min_overload_latency, now)) {
+      start_limit(min_overload_latency, shared_evidence_->results_per_second, now);
+    }
+  }
   return limit_.check_admission(in_flight_count_, timeout, session_call_count, now);
 }
 
 void PathThrottle::record_result(RequestKind kind, MonotonicTime send_time, MonotonicTime now) {
   limit_.record_result(send_time, now);
+  last_result_send_time_ = std::max(last_result_send_time_, send_time);
   const QueueGrowthDetector::Observation observation{
       .latency = now - send_time,
       .timeout = timeout_,
@@ -46,8 +72,11 @@ void PathThrottle::record_result(RequestKind kind, MonotonicTime send_time, Mono
       .in_flight_count = in_flight_count_,
       .session_call_count = session_call_count_};
   if (const std::optional<double> rate = detector_.record_result(observation, now)) {
-    const Duration target = std::min(observation.min_overload_latency, timeout_) / 2;
-    limit_.start(std::max(target, kLookupTargetLatency), *rate, now);
+    start_limit(observation.min_overload_latency, *rate, now);
+    if (shared_evidence_) {
+      *shared_evidence_ = {
+          .time = now, .results_per_second = *rate, .in_flight_count = in_flight_count_};
+    }
   }
 }
 
@@ -59,7 +88,7 @@ std::optional<MonotonicTime> CoreThrottle::check_admission(RequestKind kind, Dur
             lookup_limit_.check_admission(lookup_count_, timeout, session_call_count, now))
       return time;
   }
-  return get_path_throttle(kind).check_admission(timeout, session_call_count, now);
+  return get_path_throttle(kind).check_admission(kind, timeout, session_call_count, now);
 }
 
 bool CoreThrottle::is_active(RequestKind kind, MonotonicTime now) const {

@@ -11,12 +11,23 @@ namespace widecore::client {
 // The requests that share a limit. Those of a kind have similar latencies.
 enum class RequestKind : uint8_t { lookup, query, write };
 
+// The last evidence of an overload that one of several throttles has found in its results.
+struct OverloadEvidence {
+  MonotonicTime time = MonotonicTime::min();
+  double results_per_second = 0;
+  size_t in_flight_count = 0;
+};
+
 // Limits one session's requests of one kind while they fill a queue anywhere on their path.
 class PathThrottle {
  public:
+  PathThrottle() = default;
+  explicit PathThrottle(std::shared_ptr<OverloadEvidence> shared_evidence)
+      : shared_evidence_(std::move(shared_evidence)) {}
+
   // See ConcurrencyLimit.
-  std::optional<MonotonicTime> check_admission(Duration timeout, size_t session_call_count,
-                                               MonotonicTime now);
+  std::optional<MonotonicTime> check_admission(RequestKind kind, Duration timeout,
+                                               size_t session_call_count, MonotonicTime now);
   bool is_active(MonotonicTime now) const { return limit_.is_active(now); }
 
   void record_request() { ++in_flight_count_; }
@@ -24,6 +35,12 @@ class PathThrottle {
   void record_result(RequestKind kind, MonotonicTime send_time, MonotonicTime now);
 
  private:
+  bool matches_shared_evidence(Duration min_overload_latency, MonotonicTime now) const;
+  void start_limit(Duration min_overload_latency, double results_per_second, MonotonicTime now);
+
+  const std::shared_ptr<OverloadEvidence> shared_evidence_;  // Optional.
+  MonotonicTime start_time_ = MonotonicTime::min();          // Of the last start_limit().
+  MonotonicTime last_result_send_time_;
   ConcurrencyLimit limit_;
   QueueGrowthDetector detector_;
   size_t in_flight_count_ = 0;
@@ -35,7 +52,8 @@ class PathThrottle {
 // Those of one node, by RequestKind. A session may have too few requests for each core to measure
 // a queue. All nodes share the throttle of queries, since each query needs many of them.
 using PathThrottles = std::array<std::shared_ptr<PathThrottle>, 3>;
-PathThrottles create_path_throttles(std::shared_ptr<PathThrottle> query_throttle);
+PathThrottles create_path_throttles(std::shared_ptr<PathThrottle> query_throttle,
+                                    std::shared_ptr<OverloadEvidence> write_evidence);
 
 // Applies the limits of a node to one of its cores, and limits the lookups of that core while it
 // has no CPU time for them. See docs/internals/overload.md.

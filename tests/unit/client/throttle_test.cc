@@ -1,0 +1,44 @@
+#include "client/throttle.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/simulation.h"
+
+namespace widecore::client {
+namespace {
+
+TEST(PathThrottleTest, OverloadOfOneNodeLimitsOnlyNodesWithAnOldAndLongQueue) {
+  Simulation simulation(1);
+  // check_admission() draws random numbers, which needs a core.
+  simulation.run_task(simulation.add_machine({}), [] {
+    const auto evidence = std::make_shared<OverloadEvidence>();
+    PathThrottle slow_node(evidence);
+    PathThrottle silent_node(evidence);
+    PathThrottle fast_node(evidence);
+    PathThrottle idle_node(evidence);
+    const MonotonicTime start_time = MonotonicTime() + 1h;
+    MonotonicTime now = start_time;
+    size_t call_count = 0;
+    const auto send_write = [&](PathThrottle& throttle) {
+      if (throttle.check_admission(RequestKind::write, 500ms, ++call_count, now)) return;
+      throttle.record_request();
+    };
+    for (int index = 0; index < 1000; ++index) send_write(fast_node);
+    for (; !slow_node.is_active(now) && now < start_time + 5s; now += 10ms) {
+      send_write(silent_node);
+      EXPECT_FALSE(silent_node.is_active(now));
+      fast_node.record_result(RequestKind::write, now - 1ms, now);
+      send_write(slow_node);
+      slow_node.record_result(RequestKind::write, now - (now - start_time) / 2, now);
+    }
+    ASSERT_TRUE(slow_node.is_active(now));
+
+    for (PathThrottle* throttle : {&silent_node, &fast_node, &idle_node}) send_write(*throttle);
+    EXPECT_TRUE(silent_node.is_active(now));
+    EXPECT_FALSE(fast_node.is_active(now));
+    EXPECT_FALSE(idle_node.is_active(now));
+  });
+}
+
+}  // namespace
+}  // namespace widecore::client
