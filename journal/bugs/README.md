@@ -236,6 +236,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Metadata
 
+- [A superseded disk with a damaged identity file became the member again](metadata/superseded-disk-with-damaged-identity.md)
 - [A node with another sharding was admitted before it was refused](metadata/admitted-with-other-sharding.md)
 - [No node starts once every running node has lost its metadata file](metadata/all-nodes-without-metadata.md)
 - [A cancelled removal had already ended the waits for the node](metadata/cancelled-removal-ends-waits.md)

@@ -64,6 +64,8 @@ Task<Result<StoredNodeState>> NodeStorage::load_state() {
   }
   if (stored.metadata && (!identity || identity->is_founding)) {
     stored.identity = {stored.metadata->topology->cluster_id};
+    // The address claim in the metadata may be that of a successor with another disk.
+    if (!identity) stored.identity.claim_version = 0;
     CO_RETURN_IF_ERROR(co_await save_identity(stored.identity));
   } else if (stored.metadata && identity->machine_fingerprint != machine_fingerprint_) {
     if (identity->machine_fingerprint != 0) {

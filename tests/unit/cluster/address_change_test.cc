@@ -174,6 +174,19 @@ TEST_F(ReplacedMachineTest, DoesNotLockOutItsSuccessor) {
   EXPECT_TRUE(successor->is_serving());
 }
 
+// The metadata on this disk has the successor's claim, which the disk must not take for its own.
+TEST_F(ReplacedMachineTest, StaysSupersededWithADamagedIdentityFile) {
+  node.machine->cut_power();
+  for (const std::string& path : node.machine->get_disk().list_files()) {
+    if (path.ends_with("/identity")) node.machine->get_disk().corrupt_byte(path, 26);
+  }
+  MetadataCluster::start_node(node);
+  cluster.simulation.run_for(20s);
+  ASSERT_FALSE(node.start_result);
+  ASSERT_TRUE(node.services[0]->get_start_progress().force_takeover());
+  EXPECT_OK(cluster.wait_for_start(node));
+}
+
 TEST_F(ReplacedMachineTest, BecomesTheMemberOnCommand) {
   ASSERT_TRUE(node.services[0]->get_start_progress().force_takeover());
   EXPECT_OK(cluster.wait_for_start(node));
