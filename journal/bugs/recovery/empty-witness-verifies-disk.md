@@ -22,4 +22,4 @@ A restart that keeps the position file is unaffected, and so is a suspended node
 It made every rebooted node wait beside a single old disk: 90 tests of such rollbacks no longer recovered. And it cannot close the case, because two images of the same moment reveal nothing about each other.
 Two images at once are therefore a limit of the fault model.
 
-**Tests.** `EmptyWitnessTest.*`. In `RebootedOldDiskServesNoReads`, 600 of 600 reads were stale. Seven tests that reboot a node beside an emptied one now confirm its disk, and so does the simulation's operator.
+**Tests.** `EmptyWitnessTest.*`. In `RebootedOldDiskServesNoReads`, 600 of 600 reads were stale. Seven tests that reboot a node beside an emptied one now confirm its disk, and so does the simulation's operator, in runs that have wiped or corrupted a disk.

@@ -167,6 +167,10 @@ class DiskClone {
     Result<> restarted;
     if (send_requests_until(other_copy, kVerificationTimeout, [&] {
           restarted = faults_.restart_exited_nodes();
+          // Without its identity file, a copy cannot tell the original's claim from a successor's.
+          if (faults_.get_disk_losses().has_corrupted_identity(node_)) {
+            cluster_.force_takeover(node_, "this disk is superseded");
+          }
           return !restarted || cluster_.is_verified(node_) || cluster_.is_non_member(node_);
         })) {
       return restarted;

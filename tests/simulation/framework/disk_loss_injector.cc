@@ -119,6 +119,7 @@ Result<> DiskLossInjector::wipe_disk() {
   last_loss_time_ = simulation_.get_elapsed_time();
   get_affected_machine().cut_power();
   get_affected_machine().get_disk().wipe_contents();
+  has_wiped_disk_ = true;
   mark_copy_before_data_loss();
   if (has_stalled_writes) {
     cluster_.start_node(affected_node_);
@@ -422,6 +423,10 @@ void DiskLossInjector::accept_damaged_quorums() {
 void DiskLossInjector::confirm_disks_beside_lost_observations() {
   if (last_restored_node_ && cluster_.has_recovered(*last_restored_node_))
     last_restored_node_.reset();
+  // A cancelled replacement wipes a disk without this class.
+  const bool may_have_wiped_disk =
+      has_wiped_disk_ || settings_.has_fault(FaultKind::cancelled_replacement);
+  if (!may_have_wiped_disk && !has_corrupted_disk_) return;
   for (const size_t node : cluster_.list_active_nodes()) {
     if (node == last_restored_node_ || !cluster_.is_witness(node)) continue;
     convergence::RecoveryService& recovery = *cluster_.get_first_core(node).recovery;
@@ -440,6 +445,7 @@ void DiskLossInjector::damage_stopped_node(size_t node, bool may_wipe_disk) {
   if (may_wipe_disk && random_.draw_bool(0.5)) {
     log_info("wiping node{}", node);
     machine.get_disk().wipe_contents();
+    has_wiped_disk_ = true;
     mark_copy_before_data_loss();
   } else {
     const std::string metadata_directory =
@@ -503,6 +509,7 @@ bool DiskLossInjector::wipe_old_disk_without_backlog() {
   last_loss_time_ = simulation_.get_elapsed_time();
   get_affected_machine().cut_power();
   get_affected_machine().get_disk().wipe_contents();
+  has_wiped_disk_ = true;
   mark_copy_before_data_loss();
   cluster_.start_node(affected_node_);
   return true;
@@ -538,6 +545,7 @@ std::string DiskLossInjector::corrupt_random_byte(
   if (used_size == 0) return {};
   const size_t offset = random_.draw_below(used_size);
   log_info("corrupting byte {} of {} on node{}", offset, path, node);
+  if (path.ends_with("/identity")) nodes_with_corrupted_identity_.insert(node);
   if (path.ends_with(".sst") && random_.draw_bool(0.25)) {
     disk.make_sector_unreadable(path, offset);
   } else {

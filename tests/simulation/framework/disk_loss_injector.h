@@ -31,8 +31,11 @@ class DiskLossInjector {
   bool wipe_old_disk_without_backlog();
 
   // Runs confirm-disks on the nodes that have rebooted beside a node with a lost disk and wait for
-  // that reason, if their own disks are current.
+  // that reason, if their own disks are current and a disk has been wiped or corrupted.
   void confirm_disks_beside_lost_observations();
+  bool has_corrupted_identity(size_t node) const {
+    return nodes_with_corrupted_identity_.contains(node);
+  }
 
   // False from a loss of data until its node reports that it has recovered. Corrupt bytes stay on
   // disk, so after corruption this is always false.
@@ -93,6 +96,8 @@ class DiskLossInjector {
   std::optional<Duration> last_loss_time_;
   Duration last_settle_time_{};
   bool has_corrupted_disk_ = false;
+  bool has_wiped_disk_ = false;
+  std::set<size_t> nodes_with_corrupted_identity_;
   bool is_clone_running_ = false;
   std::optional<size_t> last_restored_node_;  // Until it has recovered.
   // The targets of damage_several_disks() while it runs, and then `nodes_with_corrupted_log_`.

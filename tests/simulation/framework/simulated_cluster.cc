@@ -208,10 +208,11 @@ void SimulatedCluster::force_takeovers_beside_stopped_nodes() {
   for (size_t index = 0; index < members_.size(); ++index) force_takeover(index);
 }
 
-void SimulatedCluster::force_takeover(size_t index) {
+void SimulatedCluster::force_takeover(size_t index, std::string_view reason_prefix) {
   const Member& member = members_[index];
   if (member.machine->is_running() && member.node != nullptr && member.first_core->cluster) {
-    member.first_core->cluster->get_start_progress().force_takeover();
+    cluster::StartProgress& progress = member.first_core->cluster->get_start_progress();
+    if (progress.get_wait_reason().starts_with(reason_prefix)) progress.force_takeover();
   }
 }
 

@@ -59,8 +59,9 @@ class SimulatedCluster {
   void start_all_nodes();
   // While a node is stopped, ends the waits of moved nodes for it, as an operator would.
   void force_takeovers_beside_stopped_nodes();
-  // Has the effect of accept-data-loss on a node whose start waits for it.
-  void force_takeover(size_t index);
+  // Has the effect of accept-data-loss on a node whose start waits for it, if its wait reason
+  // starts with `reason_prefix`.
+  void force_takeover(size_t index, std::string_view reason_prefix = {});
   // Ends the waits of rebooted nodes for one that will not return, as an operator would.
   void confirm_disks_beside_lost_nodes();
   // Sends SIGTERM.

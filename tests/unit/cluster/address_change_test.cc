@@ -187,6 +187,30 @@ TEST_F(ReplacedMachineTest, StaysSupersededWithADamagedIdentityFile) {
   EXPECT_OK(cluster.wait_for_start(node));
 }
 
+// The second start reads the rebuilt identity file.
+TEST_F(ReplacedMachineTest, DoesNotLockOutItsSuccessorAfterRebuildingItsIdentityFile) {
+  node.machine->cut_power();
+  node.machine->get_disk().corrupt_byte(fmt::format("{}/identity", MetadataCluster::kDirectory),
+                                        14);
+  for (int start = 0; start < 2; ++start) {
+    MetadataCluster::start_node(node);
+    cluster.simulation.run_for(20s);
+    ASSERT_FALSE(node.start_result);
+    EXPECT_THAT(node.services[0]->get_start_progress().get_wait_reason(),
+                testing::HasSubstr("this disk is superseded"));
+  }
+  MetadataCluster::start_node(*successor);
+  EXPECT_OK(cluster.wait_for_start(*successor));
+}
+
+TEST_F(ReplacedMachineTest, SuccessorStartsWithADamagedIdentityFile) {
+  node.machine->cut_power();
+  successor->machine->get_disk().corrupt_byte(
+      fmt::format("{}/identity", MetadataCluster::kDirectory), 14);
+  MetadataCluster::start_node(*successor);
+  EXPECT_OK(cluster.wait_for_start(*successor));
+}
+
 TEST_F(ReplacedMachineTest, BecomesTheMemberOnCommand) {
   ASSERT_TRUE(node.services[0]->get_start_progress().force_takeover());
   EXPECT_OK(cluster.wait_for_start(node));
