@@ -28,6 +28,10 @@ FAST_PURGING = {"purge_margin_s": 2}
 
 
 def execute(cluster: LocalCluster, *texts: str, level: str = "QUORUM", index: int = 0) -> None:
+    wait_until(
+        lambda: "compared its clock" not in str(cluster.nodes[index].run_admin_command("status")),
+        "the coordinator can assign timestamps",
+    )
     session = cluster.open_session(cluster.nodes[index])
     # With the margin of FAST_PURGING, the client timestamp of every deletion is too old.
     session.use_client_timestamp = cluster.options.settings != FAST_PURGING
@@ -245,6 +249,8 @@ def test_restore_after_all_disks_return_to_images(start_cluster: StartCluster) -
     kill_nodes(cluster.nodes)
     images = [copy_data_directory(node) for node in cluster.nodes]
     cluster.start_all_nodes()
+    for node in cluster.nodes:
+        node.wait_until_recovered()
     execute(cluster, format_increment(100), "DELETE FROM ks.t WHERE p = 1", level="ALL")
     for _ in range(2):
         wait_for_fold(cluster)
