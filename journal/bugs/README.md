@@ -121,6 +121,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A key with an omitted field was a second partition](clients/omitted-key-field.md)
 - [A cut-off node made the others refuse a Node.js client's writes](clients/outdated-marker-types.md)
 - [The C++ client counted the application's computation against a timeout](clients/premature-client-timeout.md)
+- [A TTL started during the coordinator's pause (open)](clients/ttl-starts-in-a-pause.md)
 
 ## Clocks
 

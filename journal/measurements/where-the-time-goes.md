@@ -1,5 +1,7 @@
 # Where the time goes
 
+This run preceded release 0.4.0. [A later one](where-the-time-goes-in-0.5.0.md) has the present table.
+
 The question for separate machines: do 1,280 server cores serve the main job at 3 million operations/s, at which rate do they stop, and what do they wait for?
 One machine cannot run 1,280 busy cores.
 
