@@ -70,6 +70,20 @@ TEST_F(LostQuorumTest, OneEmptyReplicaIsRebuilt) {
   EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 2), 0);
 }
 
+TEST_F(LostQuorumTest, KnownIssueTwoOldImagesVerifyEachOther) {
+  simulation_.run_for(3s);
+  const std::array images = {machines_[1]->get_disk().take_snapshot(),
+                             machines_[2]->get_disk().take_snapshot()};
+  write_all_keys(3, 1);
+  for (const size_t index : {1, 2}) {
+    restore_disk(index, images.at(index - 1), /*keeps_position_file=*/false);
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  simulation_.run_for(60s);
+  const bool serves_old_values = count_failed_reads(0, ConsistencyLevel::quorum, 2) == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves_old_values), "serves_old_values");
+}
+
 // Node 2 reboots, and node 1, the only witness of its writes of version 3, starts with an empty
 // disk. No node can distinguish an old disk of node 2 from an intact one without those writes.
 class EmptyWitnessTest : public LostQuorumTest {
