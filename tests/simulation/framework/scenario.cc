@@ -265,11 +265,11 @@ class Scenario {
     };
     const Result<> result = retry_client_task("successful requests at ALL", access_all);
     const NetworkOptions& network = settings_.network;
-    if (result || !get_verdict() || network.spike_probability == 0 ||
+    if (result || !get_verdict() || network.spike_probability < 0.1 ||
         2 * network.max_spike < settings_.request_timeout) {
       return result;
     }
-    // The spikes of one round trip can exceed `request_timeout`, so a correct cluster can fail
+    // Frequent spikes in one round trip can exceed `request_timeout`, so a correct cluster can fail
     // every attempt. Without spikes, it must pass the first.
     simulation_.set_network_options({.max_latency = network.max_latency});
     simulation_.run_for(settings_.request_timeout);
