@@ -162,6 +162,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Counters
 
+- [A counter batch's deletion left an earlier increment (open)](counters/batch-deletion-leaves-increment.md)
 - [A deletion removed a part of a counter batch](counters/deletion-splits-batch.md)
 - [Python's cassandra-driver counted increments twice](counters/driver-repeats-increment.md)
 - [A failed log write blocked the increments of a core](counters/failed-log-blocks-increments.md)
