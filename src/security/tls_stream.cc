@@ -55,7 +55,10 @@ class TlsStream final : public SocketStream {
   Duration get_transmission_idle_time() const override {
     return transport_.get_transmission_idle_time();
   }
-  uint64_t get_sent_offset() const override { return transport_.get_sent_offset(); }
+  // The plaintext of a step counts as unsent until its end, so its ciphertext must not count too.
+  uint64_t get_sent_offset() const override {
+    return step_start_offset_.value_or(transport_.get_sent_offset());
+  }
   OutputDelivery get_output_delivery() const override { return transport_.get_output_delivery(); }
   uint64_t get_transport_offset(uint64_t input_offset) const override {
     const auto record = find_record(input_offset);
@@ -81,12 +84,14 @@ class TlsStream final : public SocketStream {
   }
 
   Task<> send_records(Bytes plaintext) {
+    step_start_offset_ = transport_.get_sent_offset();
     if (records_->encrypt_bytes(plaintext, transport_.get_output()) ==
         RecordLayer::Status::failed) {
       co_return fail_protocol();
     }
     // The bytes count as sent only once the kernel has them, or close() would discard them.
     if (!co_await transport_.drain_output()) co_return handle_failure(ECONNRESET);
+    step_start_offset_.reset();
     complete_send(plaintext.size());
   }
 
@@ -133,7 +138,8 @@ class TlsStream final : public SocketStream {
 
   Socket transport_;
   const std::unique_ptr<RecordLayer> records_;
-  std::vector<RecordEnd> record_ends_;  // From the last consumed byte on.
+  std::vector<RecordEnd> record_ends_;         // From the last consumed byte on.
+  std::optional<uint64_t> step_start_offset_;  // While send_records() runs.
   bool has_protocol_failed_ = false;
   ConditionVariable input_capacity_;
   WaitGroup tasks_;
