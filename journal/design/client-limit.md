@@ -65,3 +65,4 @@ At 140,000 the writes alone are 23,000/s, and all are admitted.
 - Ten sparse sessions at 89% of a link's capacity had rejections after 4 of 200 sudden reductions of the bandwidth.
 - With the server's throttle for congested connections, and 24 seeds of each test: after a second halving of the bandwidth two runs served 67% and 83% of the capacity, and two runs of writes alone under 80%.
   A closed loop whose latency is near its timeout had up to 40 rejections in 30 s in three runs, each beside timeouts. Comparing the calls with those of the previous step did not change that.
+  That had [another cause](../bugs/overload/closed-loop-limited-by-abandoned-requests.md).

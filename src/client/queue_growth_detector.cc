@@ -68,10 +68,13 @@ bool QueueGrowthDetector::check_growth(const Observation& observation) {
       observation.in_flight_count < first.in_flight_count + min_added_count) {
     return false;
   }
-  // Calls end at their timeout, so their count cannot grow with a longer queue.
-  const size_t added_count = observation.in_flight_count - first.in_flight_count;
-  return latency >= observation.timeout ||
-         observation.session_call_count > first.session_call_count + added_count / 2;
+  // Calls end at their timeout, so only the growth below it adds calls.
+  if (first.latency >= observation.timeout) return true;
+  const double awaited_share = to_seconds(std::min(latency, observation.timeout) - first.latency) /
+                               to_seconds(latency - first.latency);
+  const auto added_count = static_cast<double>(observation.in_flight_count - first.in_flight_count);
+  return observation.session_call_count >
+         first.session_call_count + static_cast<size_t>(awaited_share * added_count / 2);
 }
 
 }  // namespace widecore::client

@@ -239,6 +239,12 @@ TEST_F(NetworkShortageTest, ClosedLoopIsNotLimited) {
   EXPECT_EQ(run_closed_loop(55, 30s).rejection_count, 0);
 }
 
+// Only some of these periods have a queue that outgrows the timeout, while hedges end its calls.
+TEST_F(NetworkShortageTest, ClosedLoopIsNotLimitedByAbandonedRequests) {
+  limit_bandwidth(210e3);
+  EXPECT_EQ(run_closed_loop(55, 300s).rejection_count, 0);
+}
+
 TEST_F(NetworkShortageTest, BurstsAreNotLimited) {
   limit_bandwidth(210e3);
   for (int index = 0; index < 20; ++index) {
