@@ -115,12 +115,15 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [The C++ client wrote to another cluster](clients/client-writes-to-foreign-cluster.md)
 - [One contact point failed `Session::connect`](clients/connect-fails-on-one-contact-point.md)
 - [A planned stop or a decommission failed writes of the C++ client](clients/drain-fails-writes.md)
+- [A planned stop failed the writes of a client that had been computing](clients/drain-fails-writes-of-busy-thread.md)
 - [A running client stored null for a new field of a user type](clients/driver-drops-new-field.md)
 - [Two drivers repeated `PREPARE` without end](clients/endless-preparation.md)
 - [A Node.js request never ended after 2,048 statements with an altered user type](clients/nodejs-refresh-eviction.md)
 - [A key with an omitted field was a second partition](clients/omitted-key-field.md)
 - [A cut-off node made the others refuse a Node.js client's writes](clients/outdated-marker-types.md)
 - [The C++ client counted the application's computation against a timeout](clients/premature-client-timeout.md)
+- [One late key failed all keys of `execute_lookups`](clients/late-key-fails-all-keys.md)
+- [`execute_lookups` kept using a cut-off node](clients/lookups-use-cut-off-node.md)
 - [A TTL started during the coordinator's pause (open)](clients/ttl-starts-in-a-pause.md)
 
 ## Clocks
@@ -318,12 +321,14 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [The read depth stayed low on a slower disk](overload/read-depth-stays-low.md)
 - [The peer of a closed connection could stay blocked in a write for 107 s](overload/close-with-full-window.md)
 - [Closed loops were shed beside an open loop](overload/closed-loop-shed-beside-open-loop.md)
+- [The client limited a closed loop whose requests were hedged](overload/closed-loop-limited-by-abandoned-requests.md)
 - [Concurrent IN queries exhausted the memory](overload/concurrent-in-reads.md)
 - [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)
 - [Nodes of many cores made all reads late after a load](overload/many-cores-after-a-load.md)
 - [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
 - [Peers ignored their cached copies while a restarted node loaded its cache](overload/peers-bypass-their-copies-after-a-restart.md)
 - [A node crashed after it closed a client's connection](overload/sample-of-closed-socket.md)
+- [With TLS, a throttled connection never answered its lookups again](overload/tls-throttle-never-ends.md)
 - [A saturated network collapses throughput, and multiplies hedges](overload/saturated-network.md)
 - [The client's write limit started seconds late for a node without results](overload/write-limit-starts-late.md)
 - [The client's limit loses its share to clients without a limit](overload/client-limit-loses-its-share.md)

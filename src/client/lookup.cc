@@ -1,6 +1,5 @@
 #include "client/lookup.h"
 
-#include <bit>
 #include <unordered_map>
 
 #include "protocol/missing_partitions.h"
@@ -8,9 +7,8 @@
 namespace widecore::client {
 namespace {
 
-// The server ends its reads this much earlier than the client, or by a quarter of a short timeout.
-constexpr Duration kRoundTripAllowance = 500us;
-constexpr Duration kMaxServerTimeout = 23h;
+// The first execution of a list of keys, and one on each replica of an unavailable key.
+constexpr size_t kMaxExecutionCount = 4;
 
 // Otherwise the server could return a key in another form than the request's.
 bool has_unique_encoding(TypeKind kind) {
@@ -18,20 +16,6 @@ bool has_unique_encoding(TypeKind kind) {
   constexpr TypeKind kKinds[] = {ascii,     text, blob, tinyint, smallint, int32, bigint,
                                  timestamp, date, time, uuid,    timeuuid, inet};
   return std::ranges::count(kKinds, kind) != 0;
-}
-
-// A CQL duration is its months, days and nanoseconds, each as a zigzag [vint].
-ByteBuffer encode_server_timeout(Duration timeout) {
-  timeout -= std::max(timeout / 16, std::min(timeout / 4, kRoundTripAllowance));
-  const uint64_t zigzag = 2 * std::clamp(timeout, Duration(1), kMaxServerTimeout).count();
-  const size_t extra_byte_count = (std::bit_width(zigzag) - 1) / 7;
-  char bytes[sizeof(zigzag)];
-  store_big_endian(bytes, zigzag);
-  char* const first_byte = bytes + sizeof(bytes) - 1 - extra_byte_count;
-  *first_byte = static_cast<char>(*first_byte | (0xff00U >> extra_byte_count));
-  ByteBuffer encoded(Bytes("\0\0", 2));
-  encoded.append(Bytes(first_byte, extra_byte_count + 1));
-  return encoded;
 }
 
 // Errors: protocol_error: the response names a key that is not among `keys`.
@@ -59,33 +43,68 @@ Result<LookupResult> split_by_key(std::span<const Value> keys, ResultSet respons
   return ordered;
 }
 
-Task<Result<LookupResult>> fetch_keys(Session& session, const Lookup& lookup,
-                                      const RequestOptions& options) {
-  if (lookup.keys.empty()) co_return LookupResult();
-  // The client can send a single key to its owning core.
-  const bool is_list = lookup.keys.size() > 1;
-  ByteBuffer list;
-  ByteBuffer timeout;
-  if (is_list) {
-    protocol::append_int(list, lookup.keys.size());
-    for (const Value key : lookup.keys) protocol::append_value(list, key);
-    timeout = encode_server_timeout(options.timeout);
-  }
-  protocol::ValueList values = {is_list ? Value(list.view()) : lookup.keys[0]};
-  values.insert(values.end(), lookup.values.begin(), lookup.values.end());
-  if (is_list) values.push_back(timeout.view());
-  CO_ASSIGN_OR_RETURN(
-      ResultSet rows,
-      co_await session.execute_prepared(
-          is_list ? lookup.statement->key_list : lookup.statement->single_key, values, options));
-  co_return split_by_key(lookup.keys, std::move(rows));
+LookupResult split_outcome(std::span<const Value> keys, Result<ResultSet> outcome) {
+  Result<LookupResult> result =
+      outcome ? split_by_key(keys, std::move(*outcome)) : std::unexpected(outcome.error());
+  return result ? std::move(*result) : LookupResult(keys.size(), std::unexpected(result.error()));
 }
 
-Task<LookupResult> execute_lookup(Session& session, const Lookup& lookup,
+bool has_error(const Result<PartitionRows>& rows, ErrorCode code) {
+  return !rows && rows.error().code == code;
+}
+
+// The client can send a single key to its owning core.
+Task<LookupResult> fetch_single_key(Session& session, const Lookup& lookup,
+                                    const RequestOptions& options) {
+  if (lookup.keys.empty()) co_return LookupResult();
+  protocol::ValueList values = {lookup.keys[0]};
+  values.insert(values.end(), lookup.values.begin(), lookup.values.end());
+  co_return split_outcome(lookup.keys, co_await session.execute_prepared(
+                                           lookup.statement->single_key, values, options));
+}
+
+Task<LookupResult> execute_key_list(Session& session, const Lookup& lookup, PartialQuery& query,
+                                    const RequestOptions& options) {
+  ByteBuffer list;
+  protocol::append_int(list, lookup.keys.size());
+  for (const Value key : lookup.keys) protocol::append_value(list, key);
+  query.values = {Value(list.view())};
+  query.values.insert(query.values.end(), lookup.values.begin(), lookup.values.end());
+  LookupResult results =
+      split_outcome(lookup.keys, co_await session.execute_partial_query(query, options));
+  const auto is_late = [](const auto& rows) { return has_error(rows, ErrorCode::timeout); };
+  if (std::ranges::any_of(results, is_late)) session.refresh_round_trip();
+  co_return results;
+}
+
+// A node that is cut off from its peers reports keys as unavailable that other nodes can read.
+Task<LookupResult> fetch_key_list(Session& session, const Lookup& lookup,
                                   const RequestOptions& options) {
-  Result<LookupResult> result = co_await fetch_keys(session, lookup, options);
-  co_return result ? std::move(*result)
-                   : LookupResult(lookup.keys.size(), std::unexpected(result.error()));
+  PartialQuery query{.statement = &lookup.statement->key_list,
+                     .deadline = get_monotonic_time() + options.timeout};
+  LookupResult results = co_await execute_key_list(session, lookup, query, options);
+  for (size_t execution_count = 1;
+       execution_count == query.responders.size() && execution_count < kMaxExecutionCount;
+       ++execution_count) {
+    std::vector<size_t> indexes;
+    std::vector<Value> keys;
+    for (size_t index = 0; index < results.size(); ++index) {
+      if (!has_error(results[index], ErrorCode::unavailable)) continue;
+      indexes.push_back(index);
+      keys.push_back(lookup.keys[index]);
+    }
+    if (keys.empty() || get_cached_time() >= query.deadline) break;
+    query.token = compute_token(keys[0].get_bytes());
+    LookupResult retried =
+        co_await execute_key_list(session, {lookup.statement, keys, lookup.values}, query, options);
+    for (size_t position = 0; position < keys.size(); ++position) {
+      if (!retried[position]) continue;
+      results[indexes[position]] = std::move(retried[position]);
+      // Only now is the node at fault. Keys without a quorum must not make all nodes avoided.
+      query.responders[execution_count - 1]->get_score().record_refusal(get_cached_time());
+    }
+  }
+  co_return results;
 }
 
 }  // namespace
@@ -107,6 +126,7 @@ Task<Result<PreparedLookup>> prepare_lookup(Session& session, LookupQuery query)
   CO_ASSIGN_OR_RETURN(lookup.key_list, co_await session.prepare_statement(fmt::format(
                                            "{} IN ? {} USING TIMEOUT ? ALLOW PARTIAL RESULTS",
                                            prefix, query.clauses)));
+  session.refresh_round_trip();
   co_return lookup;
 }
 
@@ -116,7 +136,10 @@ Task<std::vector<LookupResult>> execute_lookups(Session& session, std::span<cons
   options.paging_state = {};
   std::vector<Task<LookupResult>> requests;
   requests.reserve(lookups.size());
-  for (const Lookup& lookup : lookups) requests.push_back(execute_lookup(session, lookup, options));
+  for (const Lookup& lookup : lookups) {
+    requests.push_back(lookup.keys.size() > 1 ? fetch_key_list(session, lookup, options)
+                                              : fetch_single_key(session, lookup, options));
+  }
   co_return co_await when_all(std::move(requests));
 }
 

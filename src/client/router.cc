@@ -1,6 +1,7 @@
 #include "client/router.h"
 
 #include <algorithm>
+#include <list>
 
 #include "model/replica_order.h"
 
@@ -9,6 +10,10 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 200ms;
 constexpr Duration kRefreshInterval = 60s;
+// A draining node waits for 2 s until a client has acted on its notice.
+constexpr Duration kMaxInputPollAge = 1s;
+constexpr Duration kInputPollDelay = 2ms;
+constexpr Duration kMinRoundTripInterval = 100ms;
 constexpr size_t kMaxRouteSize = 3;
 // A write waits for a disk sync, and a duplicate costs more than that of a read.
 constexpr int kWriteHedgeFactor = 4;
@@ -182,6 +187,8 @@ Task<Result<>> Router::refresh_topology() {
 Task<> Router::maintain_connections() {
   WaitGroup refresh;
   while (!co_await is_closing_.wait_for(kMaintenanceInterval)) {
+    if (is_input_stale()) co_await wait_for_input_poll();
+    input_poll_time_ = get_cached_time();
     if (refresh.get_pending_count() == 0 &&
         (get_cached_time() >= next_refresh_time_ || !control_connection_->is_open())) {
       refresh.spawn(refresh_topology());
@@ -192,6 +199,37 @@ Task<> Router::maintain_connections() {
     }
   }
   co_await refresh.wait();
+}
+
+bool Router::is_input_stale() const {
+  return get_monotonic_time() - input_poll_time_ > kMaxInputPollAge;
+}
+
+Task<> Router::wait_for_input_poll() { co_await sleep_for(kInputPollDelay); }
+
+void Router::refresh_round_trip() {
+  if (get_cached_time() < next_round_trip_time_) return;
+  next_round_trip_time_ = kNoDeadline;
+  maintenance_.spawn(measure_round_trip());
+}
+
+// The latency of a query includes its execution. Only the first response counts, so that one slow
+// node does not raise the result.
+Task<> Router::measure_round_trip() {
+  ByteBuffer frame;
+  protocol::append_options_frame(frame, 0);
+  const Route route = select_route({}, static_cast<Token>(get_random()()), RequestClass::other);
+  Event completion;
+  std::list<PendingRequest> probes;
+  const MonotonicTime start_time = get_monotonic_time();
+  for (const auto& connection : route)
+    connection->send_request(frame, probes.emplace_back(completion));
+  co_await completion.wait_until(start_time + options_.connect_timeout);
+  for (PendingRequest& probe : probes) {
+    const std::optional<Result<Response>> outcome = probe.take_outcome();
+    if (outcome && outcome->has_value()) round_trip_ = get_monotonic_time() - start_time;
+  }
+  next_round_trip_time_ = get_monotonic_time() + kMinRoundTripInterval;
 }
 
 void Router::spread_reads(Token token) {

@@ -34,6 +34,14 @@ class Router {
   void spread_reads(Token token);
   // Returns a connection to the core that owns `token` on its preferred replica, or null.
   const Connection* find_owner(std::string_view keyspace, Token token) const;
+  // Measures the round trip to the nearest of a few nodes in the background, unless that is recent.
+  void refresh_round_trip();
+  // Zero before the first measurement.
+  Duration get_round_trip() const { return round_trip_; }
+  // Whether the thread has not yielded for so long that a node may have drained and closed its
+  // connections unnoticed. The event loop reads them during wait_for_input_poll().
+  bool is_input_stale() const;
+  static Task<> wait_for_input_poll();
   Task<Result<>> refresh_topology();
   const Topology& get_topology() const { return topology_; }
   // Requires a successful start().
@@ -60,6 +68,7 @@ class Router {
   Task<Result<Topology>> query_control_connection();
   void handle_event(const protocol::ServerEvent& event);
   Task<> maintain_connections();
+  Task<> measure_round_trip();
 
   const SessionOptions& options_;
   std::shared_ptr<Connector> connector_;
@@ -75,6 +84,9 @@ class Router {
   LatencyTracker session_latencies_[2];
   Semaphore refresh_mutex_{1};
   MonotonicTime next_refresh_time_;
+  MonotonicTime input_poll_time_ = get_monotonic_time();
+  Duration round_trip_{};
+  MonotonicTime next_round_trip_time_ = MonotonicTime::min();
   Event is_closing_;
   WaitGroup maintenance_;
 };

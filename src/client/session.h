@@ -31,6 +31,17 @@ struct BoundStatement {
   protocol::ValueList values;
 };
 
+// A prepared query with ALLOW PARTIAL RESULTS, whose last marker is that of USING TIMEOUT. It may
+// be executed again for the keys that a node has reported as unavailable.
+struct PartialQuery {
+  const PreparedStatement* statement = nullptr;
+  protocol::ValueList values{};  // Without the timeout.
+  MonotonicTime deadline;        // Of all executions.
+  // If set, the query goes to a replica of this token, on another node than `responders`.
+  std::optional<Token> token{};
+  Route responders{};  // The connection that has answered each execution.
+};
+
 // A token- and core-aware CQL client. Any number of requests may be in flight, and those of one
 // event loop iteration share a send. Table names must include their keyspace.
 // Ownership: the core that connected it. The arguments of a call must outlive its task.
@@ -55,6 +66,12 @@ class Session {
   Task<Result<ResultSet>> execute_query(std::string_view text, std::span<const Value> values = {},
                                         RequestOptions options = {});
 
+  // For client/lookup.h. Each attempt lets its node read for the remaining time, less a round trip.
+  // Errors also include unavailable: no other replica of `query.token` is connected.
+  Task<Result<ResultSet>> execute_partial_query(PartialQuery& query, RequestOptions options);
+  // Call when a key of such a query was late.
+  void refresh_round_trip() { router_.refresh_round_trip(); }
+
   const Topology& get_topology() const { return router_.get_topology(); }
   const Router& get_router() const { return router_; }
 
@@ -73,6 +90,9 @@ class Session {
     std::optional<Token> read_token;  // Set for a read of a known partition.
     // Prepared again on a node that does not know them.
     absl::InlinedVector<const PreparedStatement*, 1> statements;
+    PartialQuery* partial_query = nullptr;
+    // If `partial_query` is set, this creates `frame` for each attempt.
+    std::function<void(ByteBuffer& frame)> encode_frame{};
 
     RequestClass get_class() const {
       return read_token ? RequestClass::partition_read : RequestClass::other;

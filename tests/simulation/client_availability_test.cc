@@ -119,6 +119,29 @@ TEST_F(ClientAvailabilityTest, IgnoresAnotherClusterAtTheAddressOfAMember) {
   EXPECT_EQ(execute_query(*session, "SELECT k FROM ks.t").value().get_row_count(), kKeyCount);
 }
 
+TEST_F(ClientAvailabilityTest, DrainLosesNoWriteOfAThreadThatWasComputing) {
+  create_table();
+  write_all_keys();
+  client.pause_process();
+  // A simulated socket is read even during a pause, so the link holds the unread input instead.
+  simulation.block_link(cluster.get_machine(1), client);
+  int write_count = 0;
+  for (int key = 0; key < kKeyCount; ++key) {
+    client.spawn_task([&, key]() -> Task<> {
+      co_await write_key(key);
+      ++write_count;
+    });
+  }
+  simulation.run_for(10ms);
+  cluster.terminate_node(1);
+  ASSERT_TRUE(
+      simulation.run_until([&] { return cluster.get_machine(1).get_exit_status() == 0; }, 1min));
+  client.resume_process();
+  simulation.run_for(500us);
+  simulation.unblock_link(cluster.get_machine(1), client);
+  EXPECT_TRUE(simulation.run_until([&] { return write_count == kKeyCount; }, 1min));
+}
+
 TEST_F(ClientAvailabilityTest, DrainLosesNoWriteInTransit) {
   create_table();
   write_all_keys();
