@@ -565,6 +565,59 @@ TEST_F(CounterBatchTest, OnlyDeletionsOfCountersWithALaterTimestampAreRefused) {
   EXPECT_THAT(read_columns(2, "a"), ElementsAre(11));
 }
 
+// Each has "{}" for the partition key, and deletes counter `a` of row 1.
+constexpr std::string_view kDeletions[] = {
+    "DELETE FROM ks.r WHERE k = {}", "DELETE FROM ks.r WHERE k = {} AND c > 0",
+    "DELETE FROM ks.r WHERE k = {} AND c < 3", "DELETE FROM ks.r WHERE k = {} AND c = 1",
+    "DELETE a FROM ks.r WHERE k = {} AND c = 1"};
+constexpr size_t kFirstDeletionWithoutLastRow = 2;
+
+// The parameters are the indexes in kDeletions of a deletion that node 2 has missed, and of one
+// that follows it with a timestamp before that of the increment of row 1.
+class HiddenIncrementTest : public CounterBatchTest,
+                            public testing::WithParamInterface<std::tuple<size_t, size_t>> {
+ protected:
+  // Stores partition 1 as a part of partition 0, without a backlog for the other nodes.
+  void copy_second_partition(size_t node) {
+    simulation.run_task(cluster.get_machine(node), [&]() -> Task<> {
+      const server::CoreServices& services = cluster.get_first_core(node);
+      const TableId table_id =
+          services.cluster->get_metadata()->get_schema().find_table("ks", "r")->table_id;
+      const std::string target_key(sizeof(int32_t), '\0');
+      const std::string source_key = target_key.substr(1) + '\1';
+      const ReadCommand command{.key = {table_id, compute_token(source_key), source_key},
+                                .bypass_cache = true};
+      ReadResult result;
+      EXPECT_TRUE(co_await services.store->read_partition(command, result));
+      EXPECT_TRUE(co_await services.store->apply_mutation(
+          {{table_id, compute_token(target_key), target_key}, result.partition}));
+    });
+  }
+};
+
+TEST_P(HiddenIncrementTest, DeletionBringsTheLaterTombstonesOfItsOwnRows) {
+  const auto [missed_index, index] = GetParam();
+  ASSERT_OK(execute_query(0, make_update("a += 5", 5), all));
+  const Timestamp timestamp = make_client_timestamp(0s);
+  ASSERT_OK(execute_query(0, "DELETE FROM ks.r WHERE k = 0 AND c = 1", all));
+  ASSERT_OK(execute_query(0, make_update("a += 1", 1), all));
+  ASSERT_OK(execute_query(0, fmt::format(fmt::runtime(kDeletions[missed_index]), 1), all));
+  for (const size_t node : {0, 1}) copy_second_partition(node);
+  // The read of the deletion does not include node 2, and so cannot repair it.
+  simulation.set_link_delay(cluster.get_machine(0), cluster.get_machine(2), 50ms);
+  simulation.run_for(2s);
+  ASSERT_THAT(read_columns(2, "a", one), ElementsAre(1, 5));
+
+  ASSERT_OK(
+      execute_with_timestamp(0, fmt::format(fmt::runtime(kDeletions[index]), 0), all, timestamp));
+  using Values = std::vector<std::optional<int64_t>>;
+  EXPECT_EQ(read_columns(2, "a", one), index < kFirstDeletionWithoutLastRow ? Values() : Values{5});
+}
+
+INSTANTIATE_TEST_SUITE_P(Deletions, HiddenIncrementTest,
+                         testing::Combine(testing::Range<size_t>(0, std::size(kDeletions)),
+                                          testing::Range<size_t>(0, std::size(kDeletions))));
+
 TEST_F(CounterBatchTest, StaticCounterStaysSmallWhileItsRowsAreDeleted) {
   for (int row = 0; row < 200; ++row) {
     ASSERT_OK(execute_query(0, make_update("s += 1, a += 1", row)));
