@@ -127,7 +127,11 @@ Result<> FaultInjector::restart_exited_nodes() {
     const bool is_superseded =
         superseded_nodes_.contains(node) && message.contains("another process has started as");
     if (is_superseded) superseded_nodes_.erase(node);
-    const bool is_refused = settings_.has_topology_changes() && is_topology_refusal(message);
+    // A node may leave while it is cloned. Its copy may then refuse to start for either reason.
+    const bool is_copy_of_former_member =
+        cluster_.is_non_member(node) && message.contains("is a copy of its data directory");
+    const bool is_refused = settings_.has_topology_changes() &&
+                            (is_topology_refusal(message) || is_copy_of_former_member);
     if (exit_status != 0 && !nodes_with_disk_errors_.contains(node) && !is_refused &&
         !is_superseded) {
       return make_error(ErrorCode::internal, "node{} exited with status {}: {}", node, *exit_status,
