@@ -165,7 +165,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Counters
 
-- [A counter batch's deletion left an earlier increment (open)](counters/batch-deletion-leaves-increment.md)
+- [A counter batch's deletion left an earlier increment](counters/batch-deletion-leaves-increment.md)
 - [A deletion removed a part of a counter batch](counters/deletion-splits-batch.md)
 - [Python's cassandra-driver counted increments twice](counters/driver-repeats-increment.md)
 - [A failed log write blocked the increments of a core](counters/failed-log-blocks-increments.md)
@@ -381,7 +381,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A restarted node waits for a frozen source of dropped writes](recovery/pull-awaits-down-source.md)
 - [A decommission held core 0 of each gaining node for seconds](recovery/quadratic-loss-list.md)
 - [A rebuild ignored a replica whose removal was then cancelled](recovery/rebuild-during-cancelled-removal.md)
-- [A replica with a corrupt block and a damaged one wait for each other (open)](recovery/redundant-loss-waits-for-damaged-replica.md)
+- [A replica with a corrupt block and a damaged one waited for each other](recovery/redundant-loss-waits-for-damaged-replica.md)
 - [A replaced machine took its identity back](recovery/replaced-machine-takes-identity-back.md)
 - [Beside a dead node, a crash just after a partition blocks the restart](recovery/restart-after-partition-waits.md)
 - [Two restarted replicas wait for a full one (open)](recovery/restart-beside-full-replica-that-cannot-replay.md)

@@ -15,7 +15,7 @@ then refused, which hid the real wait reason and failed `accept-data-loss` in fi
 
 **Cost.** Two of three replicas with damaged logs or state files used to recover by themselves, and now wait for the operator even if the third has everything: no node can
 know that. Corrupt blocks whose rows are known to be elsewhere still need no command,
-[except beside a damaged replica](redundant-loss-waits-for-damaged-replica.md).
+[even beside a damaged replica](redundant-loss-waits-for-damaged-replica.md).
 
 [An empty disk beside an old one](empty-witness-verifies-disk.md) needed a further fix.
 

@@ -1,4 +1,4 @@
-# A replica with a corrupt block and a damaged one wait for each other (open)
+# A replica with a corrupt block and a damaged one waited for each other
 
 **Found by** the simulation, after a reviewer had noticed that it ran `accept-data-loss` for any wait of a damaged quorum, on any node, and after a
 corrupt log for the rest of the seed. Limited to a quorum of non-redundant losses, 5 of 150 seeds of `concurrent_disk_losses` no longer recovered.
@@ -10,12 +10,11 @@ tokens of that block until `accept-data-loss` runs on the second, although the t
 until it has discarded its damaged rows, which may lack purged tombstones. Since the [fix for lost quorums](lost-quorum-is-rebuilt-silently.md), it discards
 only beside enough intact replicas, and any loss of a peer counts against that, even a redundant one.
 
-**Candidate fix, not tried.** Rebuild a redundant loss from the intact sources alone when another source is damaged. The repair marks for omitted
-replicas cover the rest, at the cost of a repair with that source.
+**Fix.** A redundant loss is rebuilt without the replicas that report damage which is not redundant, if an intact one remains. The pull then requires that source to be complete.
 
-**The simulation** now runs the command only on a node that the fault has damaged, while a quorum of such nodes has overlapping losses for 3 s, and its
-own is not redundant. After the fault, only nodes with a corrupt log count. A redundant loss counts only beside a damaged one, for this bug;
-remove that exception from `is_in_damaged_quorum()` with the fix. The command still applies to all spans of its node.
+**Cost.** A repair with the omitted replica.
 
-**Tests.** `PurgedDamageTest.KnownIssueRedundantLossWaitsForADamagedReplica` is an expected failure, and also checks the remedy.
-`RedundantLossIsRebuiltFromIntactReplicas` is its control.
+**The simulation** runs the command only on a node that the fault has damaged, while a quorum of such nodes has overlapping losses for 3 s that are not redundant. Its exception
+for this bug is removed, and 150 seeds of `concurrent_disk_losses` recover.
+
+**Tests.** `PurgedDamageTest.RedundantLossDoesNotWaitForADamagedReplica`, which was an expected failure. `RedundantLossIsRebuiltFromIntactReplicas` is its control.

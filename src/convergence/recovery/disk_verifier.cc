@@ -163,7 +163,11 @@ Task<Result<>> DiskVerifier::request_acknowledgement_fence(NodeId peer) {
   if (response.has_lost_observations) machine_.record_lost_observations(peer);
   context_.peer_deliveries[peer] = response.delivery_exclusions;
   TableSpans& peer_losses = context_.peer_losses[peer] = {};
-  for (const Loss& loss : response.losses) peer_losses.add_span(loss.table_id, loss.span);
+  TableSpans& peer_damage = context_.peer_damage[peer] = {};
+  for (const Loss& loss : response.losses) {
+    peer_losses.add_span(loss.table_id, loss.span);
+    if (loss.is_damaged && !loss.is_redundant) peer_damage.add_span(loss.table_id, loss.span);
+  }
   CO_RETURN_IF_ERROR(checker_.compare_epoch(response.epoch));
   context_.is_schema_confirmed = true;
   CO_RETURN_IF_ERROR(co_await checker_.compare_purge_state(peer, response.purge_state));

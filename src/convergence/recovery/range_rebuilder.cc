@@ -122,6 +122,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
   }
   // The jobs are planned again once the losses and the purge states of the sources are known.
   context_.peer_losses.clear();
+  context_.peer_damage.clear();
   std::set<NodeId> sources;
   for (const Job& job : co_await plan_jobs(accepts_data_loss)) {
     sources.insert(job.sources.begin(), job.sources.end());
@@ -247,6 +248,13 @@ void RangeRebuilder::remove_redundant_sources(Job& job) const {
     std::erase(job.sources, id);
     job.complete_sources = list_intact_sources(job);
   }
+  // Any intact replica has what a redundant loss has removed. A damaged one may refuse pulls until
+  // the local replica is intact again.
+  if (!job.loss.is_redundant || range.is_gained || list_intact_sources(job).empty()) return;
+  const auto is_damaged = [&](NodeId id) {
+    return context_.peer_damage[id].overlaps_span(job.loss.table_id, job.loss.span);
+  };
+  if (std::erase_if(job.sources, is_damaged) != 0) job.complete_sources = list_intact_sources(job);
 }
 
 // That source has the writes that this node had acknowledged with `absent`, and there are no later

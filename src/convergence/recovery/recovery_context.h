@@ -121,6 +121,8 @@ class RecoveryContext {
   TableSpans missed_purge_rounds;
   // What each peer had lost, or not verified, at its last fence.
   std::map<NodeId, TableSpans> peer_losses;
+  // Those of `peer_losses` whose data is damaged, and may have been needed for a quorum.
+  std::map<NodeId, TableSpans> peer_damage;
   std::map<NodeId, uint64_t> peer_boot_ids;  // Of the processes that reported `peer_losses`.
   // AcknowledgementFenceResponse::delivery_exclusions by peer. They cannot grow while this node has
   // a loss.

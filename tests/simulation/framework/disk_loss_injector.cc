@@ -382,9 +382,7 @@ bool DiskLossInjector::is_in_damaged_quorum(size_t node) const {
   };
   return std::ranges::any_of(get_losses(node), [&](const Loss& loss) {
     const auto overlaps_loss = [&](const Loss& other) {
-      // Known issue: a replica with a redundant loss waits to pull from a damaged one, and is not
-      // intact until then. See PurgedDamageTest.KnownIssueRedundantLossWaitsForADamagedReplica.
-      return (!other.is_redundant || loss.is_damaged) && other.span.overlaps_span(loss.span) &&
+      return !other.is_redundant && other.span.overlaps_span(loss.span) &&
              (other.table_id == loss.table_id || other.table_id == Loss::kAllTables ||
               loss.table_id == Loss::kAllTables);
     };

@@ -204,20 +204,16 @@ TEST_F(PurgedDamageTest, RedundantLossIsRebuiltFromIntactReplicas) {
   EXPECT_THAT(select_values("a"), testing::ElementsAre("live"));
 }
 
-// Node 1 waits to pull from node 2, which waits for node 1 to be intact. Node 0 has every write.
-TEST_F(PurgedDamageTest, KnownIssueRedundantLossWaitsForADamagedReplica) {
+// Node 2 serves no pull until node 1 is intact. Node 0 has every write.
+TEST_F(PurgedDamageTest, RedundantLossDoesNotWaitForADamagedReplica) {
   cluster.get_machine(2).get_disk().corrupt_byte("/data/recovery_state", 14);
   start_nodes();
-  const bool has_recovered = wait_for_recovery();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_recovered), "has_recovered");
-  EXPECT_THAT(cluster.get_first_core(1).recovery->get_status().wait_reason,
-              testing::HasSubstr("is recovering tokens"));
-  EXPECT_THAT(cluster.get_first_core(2).recovery->get_status().wait_reason,
-              testing::HasSubstr("too few replicas are intact"));
-
-  ASSERT_OK(run_on_node(2, [](auto& node) { return node.recovery->accept_data_loss(); }));
   EXPECT_TRUE(wait_for_recovery());
   EXPECT_THAT(select_values("a"), testing::ElementsAre("live"));
+  for (const size_t node : {1, 2}) {
+    EXPECT_THAT(execute_query(node, "SELECT v FROM t WHERE k = 'a'", ConsistencyLevel::one).value(),
+                testing::ElementsAre("live"));
+  }
 }
 
 }  // namespace
