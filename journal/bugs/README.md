@@ -324,6 +324,11 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [The client limited a closed loop whose requests were hedged](overload/closed-loop-limited-by-abandoned-requests.md)
 - [Concurrent IN queries exhausted the memory](overload/concurrent-in-reads.md)
 - [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)
+- [Key products and unexpectedly large partitions exhausted the memory](overload/underestimated-requests.md)
+- [One counter statement took gigabytes](overload/counter-rounds-exhaust-memory.md)
+- [`GROUP BY` beside appends retained the whole partition](overload/grouped-reads-retain-the-partition.md)
+- [Idle connections took the descriptors of storage](overload/idle-connections-take-descriptors.md)
+- [A client that stalled inside a frame header or TLS record stayed connected](overload/stall-inside-header-or-record.md)
 - [Nodes of many cores made all reads late after a load](overload/many-cores-after-a-load.md)
 - [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
 - [Peers ignored their cached copies while a restarted node loaded its cache](overload/peers-bypass-their-copies-after-a-restart.md)

@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/uuid.h"
 #include "cql/marker_refresh.h"
+#include "cql/request_memory.h"
 #include "model/service_levels.h"
 #include "protocol/error.h"
 #include "replication/request_trace.h"
@@ -119,6 +120,7 @@ struct Response {
   // On failure, the details for the ERROR message. `accepts_rate_limit_error` is not changed.
   protocol::ErrorContext error_context;
   replication::RequestTrace trace;
+  RequestMemory memory;  // The caller sets it before each execution.
   // Of a SELECT whose timeout counts from its arrival. It also ends the waits for new metadata.
   MonotonicTime deadline = kNoDeadline;
   // With RetryAction::replan: the tables whose part of a batch is complete.

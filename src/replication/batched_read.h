@@ -3,6 +3,7 @@
 #include "model/placement.h"
 #include "model/read_command.h"
 #include "replication/replication_options.h"
+#include "runtime/synchronization.h"
 #include "runtime/task.h"
 
 namespace widecore::replication {
@@ -30,6 +31,7 @@ class BatchedRead {
 
   // Used only if the cache is read before the check.
   ReadResult early_result_;
+  Semaphore::Permit early_result_permit_;  // Of a large one.
 };
 
 }  // namespace widecore::replication

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxStepBytes = 64_KiB;
 // How long a closed connection waits for the kernel to accept its last alert.
 constexpr Duration kAlertTimeout = 1s;
+// The input ends if the peer stalls inside a record. The reader of the plaintext cannot see that.
+constexpr Duration kRecordTimeout = 60s;
 
 // All connections share these, so they stay in the CPU cache.
 thread_local ByteBuffer plaintext_buffer;
@@ -103,10 +105,14 @@ class TlsStream final : public SocketStream {
   }
 
   Task<> receive_records() {
-    while (can_receive() && co_await transport_.wait_for_input(kRecordHeaderSize)) {
+    while (can_receive() && co_await transport_.wait_for_input()) {
+      const MonotonicTime deadline = get_cached_time() + kRecordTimeout;
+      if (!co_await transport_.wait_for_input(kRecordHeaderSize, deadline)) break;
       const size_t size = get_record_size(transport_.get_input());
-      if (!co_await transport_.wait_for_input(size) || !can_receive()) break;
+      if (!co_await transport_.wait_for_input(size, deadline) || !can_receive()) break;
       decrypt_record(size);
+      // This frees the ciphertext of a connection whose plaintext is not being read.
+      if (is_input_full()) std::ignore = co_await transport_.wait_for_input(0);
       while (can_receive() && is_input_full()) co_await input_capacity_.wait();
       if (!transport_.get_input().empty()) co_await yield_if_needed();
       // A peer that requests key updates and never reads must not grow the output.

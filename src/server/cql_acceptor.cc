@@ -1,26 +1,18 @@
 #include "server/cql_acceptor.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <numeric>
 
 #include "base/logging.h"
 #include "server/connection/pending_login.h"
 #include "server/cql_server.h"
+#include "server/descriptor_shares.h"
 
 namespace widecore::server {
 namespace {
 
 // An evicted connection ends on its own core, a little after its replacement was accepted.
-constexpr size_t kMaxEvictedCount = 64;
-
-// Storage stops the node if it cannot open a file, and peers need their connections.
-size_t get_client_descriptor_limit() {
-  constexpr size_t kMinReservedCount = 1024;
-  const auto limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
-  return limit - std::clamp(kMinReservedCount, limit / 4, limit / 2);
-}
+size_t get_max_evicted_count() { return std::min<size_t>(64, get_client_descriptor_limit() / 8); }
 
 Task<> cancel_login_on_core(CoreId core, std::shared_ptr<Authenticator::Attempt> attempt) {
   co_await run_on_core(core, [&] { attempt->cancel_login(); });
@@ -62,7 +54,8 @@ Task<> CqlAcceptor::accept_connections(Listener& listener, CoreSelection selecti
     const size_t open_count = std::reduce(counts.begin(), counts.end()) - evicted_count_;
     if (open_count >= max_connection_count_) {
       refused_connections_.increment();
-      if (evicted_count_ >= kMaxEvictedCount || !handshake_limiter_.evict_connection()) continue;
+      if (evicted_count_ >= get_max_evicted_count() || !handshake_limiter_.evict_connection())
+        continue;
     }
     const CoreId core = selection == CoreSelection::source_port
                             ? connection->get_remote_address().port % servers_.size()

@@ -43,6 +43,7 @@
 #include "server/cql_acceptor.h"
 #include "server/cql_server.h"
 #include "server/data_directory.h"
+#include "server/descriptor_shares.h"
 #include "server/event_publisher.h"
 #include "server/founding_guard.h"
 #include "server/http/http_server.h"
@@ -174,23 +175,21 @@ Task<bool> has_stored_data(Node& node) {
   co_return std::ranges::max(co_await run_on_all_cores(has_rows)) != 0;
 }
 
-// Half of the process's descriptors are left to connections and to the commit log.
-size_t get_max_open_sstable_count() { return sysconf(_SC_OPEN_MAX) / 2 / get_core_count(); }
-
 Task<Result<std::unique_ptr<storage::Store>>> open_store(const Configuration& configuration) {
   const std::string directory = get_store_directory(configuration.data_directory, get_core_id());
-  CO_ASSIGN_OR_RETURN(std::unique_ptr<storage::Store> store,
-                      co_await storage::Store::open({
-                          .directory = directory,
-                          .memory_bytes = get_storage_memory(configuration),
-                          .min_sync_interval = configuration.min_sync_interval_us,
-                          .max_open_sstable_count = get_max_open_sstable_count(),
-                          .retains_log_at_open = true,
-                          .compaction_strategy = configuration.tiered_compaction
-                                                     ? storage::CompactionStrategy::tiered
-                                                     : storage::CompactionStrategy::rolling,
-                          .ignore_msb = configuration.sharding_ignore_msb,
-                      }));
+  CO_ASSIGN_OR_RETURN(
+      std::unique_ptr<storage::Store> store,
+      co_await storage::Store::open({
+          .directory = directory,
+          .memory_bytes = get_storage_memory(configuration),
+          .min_sync_interval = configuration.min_sync_interval_us,
+          .max_open_sstable_count = get_sstable_descriptor_limit() / get_core_count(),
+          .retains_log_at_open = true,
+          .compaction_strategy = configuration.tiered_compaction
+                                     ? storage::CompactionStrategy::tiered
+                                     : storage::CompactionStrategy::rolling,
+          .ignore_msb = configuration.sharding_ignore_msb,
+      }));
   co_return store;
 }
 

@@ -259,16 +259,18 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, UnflushedSo
   };
   // After the first repetition, blocks from disk are retained and the task suspends only to get
   // another one, so that constant writes cannot starve the read. They are retained after their
-  // merge with the memtables, which removes deleted rows.
+  // merge with the memtables, which removes deleted rows. A pass that meets a write then continues
+  // to its end, only to collect the blocks for the next one.
   std::unique_ptr<RetainedBlocks> retained_blocks;
   const LogSequence flushed_sequence = memtables_.get_flushed_sequence();
   size_t deleted_block_count = 0;
   ByteBuffer encoded_header;
   ByteBuffer merged_entries;
   while (true) {
-    const uint32_t write_count = get_write_count(key.hash);
+    uint32_t write_count = get_write_count(key.hash);
+    bool is_collecting = false;
     const auto is_outdated = [&] { return is_current && get_write_count(key.hash) != write_count; };
-    const PartitionVersions versions = collect_versions();
+    PartitionVersions versions = collect_versions();
     versions.merge_headers(reader ? reader->get_header() : PartitionHeader(), encoded_header);
     const PartitionHeader header = parse_partition(encoded_header).header;
     if (reader != nullptr && header.tombstone) reader->omit_covered_versions(header.tombstone);
@@ -278,16 +280,18 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, UnflushedSo
     }
     bool follows_deletion = false;
     for (bool is_first_block = true;; is_first_block = false) {
-      const PackedPartition* cached = uses_cache() ? cache_.find_partition(key) : nullptr;
+      const PackedPartition* cached =
+          uses_cache() && !is_collecting ? cache_.find_partition(key) : nullptr;
       if (cached && cached->get_header().tombstone != header.tombstone) [[unlikely]] {
         // The tombstone was just purged, but cached blocks may hold what it covered.
         cache_.remove_partition(key);
         cached = nullptr;
       }
       if (builder.is_finished() || (cached && cached->feed_builder(builder, command.slice))) {
+        if (is_collecting) break;
         co_return {};
       }
-      if (!is_first_block && !retained_blocks) co_await yield_if_needed();
+      if (!is_first_block && (!retained_blocks || is_collecting)) co_await yield_if_needed();
       const ReadPoint point = get_read_point(builder, is_reversed);
       if (reader != nullptr && reader->may_have_dead_range() && !command.bypass_cache &&
           !retained_blocks) [[unlikely]] {
@@ -322,15 +326,20 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, UnflushedSo
               point);
         }
       }
-      if (get_write_count(key.hash) != write_count) break;
+      if (get_write_count(key.hash) != write_count) {
+        if (!retained_blocks) break;
+        is_collecting = true;
+        write_count = get_write_count(key.hash);
+        versions = collect_versions();
+      }
 
       const BlockView block = versions.merge_blocks(stored.value_or(BlockView()), point,
                                                     header.tombstone, merged_entries);
-      if (uses_cache()) cache_.insert_block(key, encoded_header, block, point);
+      if (uses_cache() && !is_collecting) cache_.insert_block(key, encoded_header, block, point);
       builder.consume_block(block.entries, block.range);
       follows_deletion = starts_with_marker(block.entries);
     }
-    if (!retained_blocks) retained_blocks = std::make_unique<RetainedBlocks>();
+    if (!retained_blocks) retained_blocks = std::make_unique<RetainedBlocks>(command);
   }
 }
 

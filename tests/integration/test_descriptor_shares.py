@@ -1,4 +1,4 @@
-"""Open bug: clients and SSTables together may take all file descriptors."""
+"""Clients and SSTables together leave file descriptors for everything else."""
 
 import os
 import socket
@@ -9,7 +9,6 @@ from contextlib import ExitStack
 
 from harness.cluster import BINARY, ClusterOptions, LocalCluster
 from harness.frames import CQL_PORT
-from harness.known_issues import assert_promise, expect_failure
 from harness.queries import LONG_TIMEOUTS, create_tables, execute_statements
 
 DESCRIPTOR_LIMIT = 256
@@ -17,7 +16,6 @@ TABLE_COUNT = 150
 CONNECTION_COUNT = 200
 
 
-@expect_failure("the shares of clients and SSTables leave no descriptor for anything else")
 def test_idle_connections_leave_descriptors_for_storage(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
@@ -39,5 +37,5 @@ def test_idle_connections_leave_descriptors_for_storage(
         deadline = time.monotonic() + 20
         while time.monotonic() < deadline:
             open_count = len(os.listdir(f"/proc/{node.get_pid()}/fd"))
-            assert_promise(open_count < DESCRIPTOR_LIMIT, "the node can open no further file")
+            assert open_count < DESCRIPTOR_LIMIT, "the node can open no further file"
             time.sleep(0.1)

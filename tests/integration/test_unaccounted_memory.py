@@ -1,12 +1,14 @@
-"""Open bugs: requests allocate memory that admission does not count."""
+"""Requests that need far more memory than their size suggests."""
 
 import os
+import signal
+import threading
 from collections.abc import Callable
 
 import pytest
 
 from harness.cluster import ClusterOptions, LocalCluster, Node
-from harness.frames import make_execute_frame, prepare_statement
+from harness.frames import make_execute_frame, make_query_frame, prepare_statement
 from harness.known_issues import assert_promise, expect_failure
 from harness.memory import assert_memory_promise
 from harness.queries import (
@@ -25,29 +27,55 @@ def node(start_cluster: Callable[[ClusterOptions], LocalCluster]) -> Node:
     return start_cluster(ClusterOptions(1, 1, "128M", LONG_TIMEOUTS)).nodes[0]
 
 
-@expect_failure("a round allocates a state for each counter of each row")
 def test_increment_of_many_rows_stays_within_the_memory_limit(node: Node) -> None:
     columns = ", ".join(f"n{index} counter" for index in range(48))
     create_tables(node, 1, f"t (k int, c int, {columns}, PRIMARY KEY (k, c))")
     keys, rows = (",".join(map(str, range(count))) for count in (70, 400))
-    try_statements(node, [f"UPDATE ks.t SET n0 += 1 WHERE k IN ({keys}) AND c IN ({rows})"])
+    execute_statements(node, [f"UPDATE ks.t SET n0 += 1 WHERE k IN ({keys}) AND c IN ({rows})"])
     assert_memory_promise(node)
 
 
-@expect_failure("each request keeps all combinations of its key lists")
+def test_increments_of_many_counters_stay_within_the_memory_limit(node: Node) -> None:
+    columns = ", ".join(f"n{index} counter" for index in range(48))
+    create_tables(node, 1, f"t (k int, c int, {columns}, PRIMARY KEY (k, c))")
+    assignments = ", ".join(f"n{index} += 1" for index in range(48))
+
+    def make_update(key_count: int, row_count: int) -> str:
+        keys, rows = (",".join(map(str, range(count))) for count in (key_count, row_count))
+        return f"UPDATE ks.t SET {assignments} WHERE k IN ({keys}) AND c IN ({rows})"
+
+    execute_statements(node, [make_update(25, 200)])
+    [error] = try_statements(node, [make_update(1, 1400)])
+    assert error.startswith("0x2200 the request changes 67200 counters of one partition")
+    assert_memory_promise(node)
+
+
 def test_queries_with_several_key_lists_stay_within_the_memory_limit(node: Node) -> None:
     create_tables(node, 1, "t (a text, b text, c text, d text, PRIMARY KEY ((a, b, c, d)))")
     values = ",".join(f"'{index:0350}'" for index in range(10))
     relations = " AND ".join(f"{column} IN ({values})" for column in "abcd")
-    try_statements(node, [f"SELECT * FROM ks.t WHERE {relations}"] * 30, depth=30)
+    execute_statements(node, [f"SELECT * FROM ks.t WHERE {relations}"] * 30, depth=30)
     assert_memory_promise(node)
 
 
-@expect_failure("admission charges a read by the recent results of its statement")
+def test_writes_that_return_to_the_queue_are_applied_once(node: Node) -> None:
+    create_tables(node, 1, "t (k int, c int, l list<blob>, PRIMARY KEY (k, c))")
+    rows = ",".join(map(str, range(500)))
+    update = f"UPDATE ks.t SET l += [0x{'00' * 2000}] WHERE c IN ({rows}) AND k = "
+    execute_statements(node, (f"{update}{key}" for key in range(200)), depth=200)
+    assert node.sum_metric("widecore_cql_requeued_reads_total") > 0
+    assert_memory_promise(node)
+    with connect_to_core(node) as connection:
+        for key in range(200):
+            query = make_query_frame(f"SELECT l FROM ks.t WHERE k = {key} AND c = 499")
+            assert 2000 < len(connection.exchange_frame(query).body) < 4000
+
+
+@pytest.mark.parametrize("pauses_peers", [False, True])
 def test_large_results_after_small_ones_stay_within_the_memory_limit(
-    start_cluster: Callable[[ClusterOptions], LocalCluster],
+    start_cluster: Callable[[ClusterOptions], LocalCluster], pauses_peers: bool
 ) -> None:
-    node = start_cluster(ClusterOptions(3, 1, "128M", LONG_TIMEOUTS)).nodes[0]
+    node, *peers = start_cluster(ClusterOptions(3, 1, "128M", LONG_TIMEOUTS)).nodes
     create_tables(node, 3, "t (k int, c int, v blob, PRIMARY KEY (k, c))")
     value = os.urandom(1_000_000).hex()
     inserts = (
@@ -70,7 +98,12 @@ def test_large_results_after_small_ones_stay_within_the_memory_limit(
             assert read_partitions([key]) == []
         for key in range(1000, 3000):
             assert read_partitions([key]) == []
-        read_partitions(list(range(10)) * 20)
+        if pauses_peers:
+            for peer in peers:
+                peer.send_signal(signal.SIGSTOP)
+                threading.Timer(2, peer.send_signal, [signal.SIGCONT]).start()
+        errors = read_partitions(list(range(10)) * 20)
+        assert pauses_peers or errors == []
     assert_memory_promise(node)
 
 

@@ -29,16 +29,16 @@ class ConcurrentReadLimiter {
 
   explicit ConcurrentReadLimiter(size_t capacity_bytes) : memory_(capacity_bytes) {}
 
-  // Reserves between 1 and `max_read_count` reads.
-  Reservation reserve_reads(TableId table_id, size_t max_read_count) {
+  // Reserves between 1 and `max_read_count` reads, each of which copies `range_bytes`.
+  Reservation reserve_reads(TableId table_id, size_t max_read_count, size_t range_bytes) {
     if (is_heap_exhausted()) return {};
     const size_t estimate = result_sizes_[table_id.get_value() % result_sizes_.size()];
     const size_t read_bytes = estimate == 0 ? kUnknownResultBytes : add_margin(estimate);
     // The other half remains for later requests.
     const size_t max_bytes = std::min(kMaxRequestBytes, memory_.get_available_units() / 2);
-    const size_t added_count = std::min(max_read_count - 1, max_bytes / read_bytes);
+    const size_t added_count = std::min(max_read_count - 1, max_bytes / (read_bytes + range_bytes));
     Reservation reservation{1 + added_count, read_bytes};
-    reservation.permits.push_back(memory_.try_acquire(added_count * read_bytes));
+    reservation.permits.push_back(memory_.try_acquire(added_count * (read_bytes + range_bytes)));
     return reservation;
   }
 

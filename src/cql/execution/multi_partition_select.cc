@@ -62,7 +62,7 @@ Task<MultiPartitionSelect::Wave> MultiPartitionSelect::read_wave(std::span<const
   const size_t max_read_count =
       kind == WaveKind::first ? ConcurrentReadLimiter::kMaxReadCount : full_size_count;
   Wave wave{select_.services.concurrent_reads.reserve_reads(
-      table_id, std::min({keys.size(), demand, max_read_count}))};
+      table_id, std::min({keys.size(), demand, max_read_count}), select_.ranges.size())};
   const size_t read_count = wave.reservation.read_count;
   MultiRead& read = wave.read;
   read = {.replica_map = select_.replica_map,
@@ -127,7 +127,8 @@ Task<Result<size_t>> MultiPartitionSelect::consume_wave(Wave& wave,
         continue;
     }
     const Error& error = result ? status.error() : result.error();
-    if (!select_.plan.allows_partial_results || !missing.try_add_partition(key_read->key, error)) {
+    if (!select_.plan.allows_partial_results || response_.memory.get_required_bytes() != 0 ||
+        !missing.try_add_partition(key_read->key, error)) {
       co_return std::unexpected(error);
     }
     page.discard_partition(checkpoint);

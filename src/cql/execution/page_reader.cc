@@ -174,6 +174,10 @@ Task<Result<>> PageReader::resume_result(const ReadResult& result) {
 // repeated from its start, until the query's own count reaches the limit.
 Task<Result<>> PageReader::consume_result(const ReadResult& result) {
   record_read_size(response_, result);
+  // try_reserve_result_memory() covers a larger, unpaged result.
+  const size_t page_bytes = std::min(page_->get_output_size(), select_.services.options.page_bytes);
+  CO_RETURN_IF_ERROR(
+      response_.memory.reserve_for_result(std::max(result.partition.size(), page_bytes)));
   if (!is_cut_by_residual_rows(select_.plan.layout, command_.slice, result, command_.now))
       [[likely]] {
     const bool is_insufficient = needs_view(command_, result);

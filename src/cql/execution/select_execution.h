@@ -17,7 +17,9 @@ class SelectExecution {
                         MonotonicTime arrival_time) {
     Result<> status = select_.bind_request(session, parameters, arrival_time);
     if (select_.is_deadline_from_arrival) response_.deadline = select_.deadline;
-    return status;
+    if (!status) [[unlikely]]
+      return status;
+    return response_.memory.reserve_for_arguments(select_.arena.estimate_memory_bytes());
   }
   // Then call one of these two.
   Task<Result<>> read_page();

@@ -61,9 +61,9 @@ std::optional<Result<>> SinglePartitionSelect::try_finish_page(const ReadResult&
   if (listener_ != nullptr) response_.body = listener_->acquire_body_buffer();
   page_ = select_.create_page(response_.body);
   page_->begin_partition(command.key.bytes);
+  record_read_size(response_, result);
   if (is_incomplete(result)) [[unlikely]]
     return std::nullopt;
-  record_read_size(response_, result);
   RETURN_IF_ERROR(page_->consume_result(result));
   if (page_->is_result_suspended() || page_->needs_partition_rows()) [[unlikely]]
     return std::nullopt;
@@ -71,6 +71,7 @@ std::optional<Result<>> SinglePartitionSelect::try_finish_page(const ReadResult&
 }
 
 Task<Result<>> SinglePartitionSelect::continue_page(ReadResult result) {
+  CO_RETURN_IF_ERROR(response_.memory.reserve_for_result(result.partition.size()));
   PageReader reader(select_, response_);
   reader.adopt_page(std::move(page_), command);
   Result<> status = co_await (is_incomplete(result) ? reader.consume_result(result)

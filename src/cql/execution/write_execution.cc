@@ -21,6 +21,8 @@ using protocol::OperationKind;
 
 // Release 0.4.0 lowers a counter timestamp that is further ahead of its coordinator's clock.
 constexpr Duration kMaxLegacyCounterLead = 1s;
+// Of max_write_bytes. A value exists as a JSON input, as a key and in a mutation.
+constexpr size_t kMaxArenaFactor = 4;
 
 // Returns the wall clock's offset at the assignment of `timestamp`, if the clock has stepped since.
 std::optional<Duration> find_outdated_wall_offset(Timestamp timestamp, ArrivalInterval arrival) {
@@ -79,6 +81,7 @@ class WriteSet {
         default_timeout_(session.get_default_timeout(services.options.write_timeout)),
         request_kind_(response.error_context.operation),
         operation_(response.error_context.operation),
+        memory_(response.memory),
         mutations_(services, arena_, response),
         default_timestamp_(default_timestamp) {}
 
@@ -149,6 +152,8 @@ class WriteSet {
   }
   Result<> add_mutation(const ModificationPlan& plan, const ReplicaMap& replica_map, Bytes key,
                         Bytes partition);
+  // Call before a suspension. Errors: those of RequestMemory. invalid_argument: the size limit.
+  Result<> reserve_memory();
   // Merges the result into `partition`.
   Task<Result<>> read_whole_slice(const ReplicaMap& replica_map, ReadCommand command,
                                   replication::RequestOptions options, ByteBuffer& partition);
@@ -193,6 +198,7 @@ class WriteSet {
   OperationKind& operation_;          // It becomes `counter_write` if the request may have deltas.
   bool has_other_tables_ = false;     // Tables without counters.
   bool has_using_timestamp_ = false;  // Of a batch.
+  RequestMemory& memory_;
   MutationSet mutations_;
   std::span<const Uuid> skipped_tables_;
   std::optional<Timestamp> default_timestamp_;  // Only if the client has chosen one.
@@ -307,6 +313,17 @@ Result<> WriteSet::add_mutation(const ModificationPlan& plan, const ReplicaMap& 
       {plan.table, &replica_map, {make_partition_key(plan, key), partition}});
 }
 
+Result<> WriteSet::reserve_memory() {
+  const size_t max_bytes = services_.options.max_write_bytes;
+  // Empty and repeated IN lists produce keys that are in no mutation.
+  if (arena_.get_size_bytes() > kMaxArenaFactor * max_bytes) [[unlikely]] {
+    return make_invalid_error("the keys and values of the write exceed the size limit of {} bytes",
+                              kMaxArenaFactor * max_bytes);
+  }
+  return memory_.reserve_for_arguments(arena_.estimate_memory_bytes() + max_bytes -
+                                       mutations_.get_remaining_bytes());
+}
+
 Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
                                        const ReplicaMap& replica_map) {
   BoundModification modification = make_modification(plan);
@@ -320,7 +337,7 @@ Result<> WriteSet::add_blind_statement(const ModificationPlan& plan,
     }
     RETURN_IF_ERROR(add_mutation(plan, replica_map, key, partition));
   }
-  return {};
+  return reserve_memory();
 }
 
 Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
@@ -350,6 +367,7 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
   CO_ASSIGN_OR_RETURN(
       const LegacyKeys legacy_keys,
       evaluate_legacy_keys(*plan.table, plan.restrictions, keys, bound_values_, context_));
+  CO_RETURN_IF_ERROR(reserve_memory());
   for (const Bytes key : keys) {
     CO_ASSIGN_OR_RETURN(
         const WriteTargets targets,
@@ -371,6 +389,7 @@ Task<Result<>> WriteSet::add_statement(const ModificationPlan& plan,
     for (const Bytes target : targets.keys) {
       CO_RETURN_IF_ERROR(add_mutation(plan, replica_map, target, partition));
     }
+    CO_RETURN_IF_ERROR(reserve_memory());
   }
   co_return Result<>();
 }
@@ -432,6 +451,7 @@ Task<Result<>> WriteSet::read_whole_slice(const ReplicaMap& replica_map, ReadCom
       co_return Result<>();
     }
     command.slice.ranges = unread_ranges;
+    CO_RETURN_IF_ERROR(memory_.reserve_for_result(partition.size()));
   }
   co_return make_invalid_error("the rows that a list operation reads exceed {} bytes",
                                services_.options.max_write_bytes);

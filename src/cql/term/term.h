@@ -31,15 +31,28 @@ inline std::optional<Bytes> get_optional_bytes(Value value) {
 class ValueArena {
  public:
   // The view is valid until the buffer is released.
-  Bytes store_buffer(ByteBuffer buffer) { return buffers_.emplace_back(std::move(buffer)); }
+  Bytes store_buffer(ByteBuffer buffer) {
+    size_bytes_ += buffer.size();
+    return buffers_.emplace_back(std::move(buffer));
+  }
+  // The sum of the buffers' sizes.
+  size_t get_size_bytes() const { return size_bytes_; }
+  // It includes the bookkeeping of each buffer, and a view of it.
+  size_t estimate_memory_bytes() const {
+    return size_bytes_ + kBufferOverheadBytes * buffers_.size();
+  }
   size_t get_buffer_count() const { return buffers_.size(); }
   // Releases the buffers that were stored after the first `buffer_count`.
   void release_buffers(size_t buffer_count) {
-    while (buffers_.size() > buffer_count) buffers_.pop_back();
+    for (; buffers_.size() > buffer_count; buffers_.pop_back())
+      size_bytes_ -= buffers_.back().size();
   }
 
  private:
+  static constexpr size_t kBufferOverheadBytes = 96;
+
   absl::InlinedVector<ByteBuffer, 2> buffers_;
+  size_t size_bytes_ = 0;
 };
 
 class UuidGenerator;

@@ -21,6 +21,14 @@ constexpr Duration kMaxLogCommitDuration = 1s;
 // A lineage that started further in the future has a time from before a correction of the clocks.
 constexpr Duration kMaxLineageLead = 1s;
 
+// The admission permit of one request covers a round of this size.
+constexpr size_t kMaxUnreservedRoundBytes = 8_KiB;
+
+// Of one round: the counters that have a delta or stored cells.
+size_t get_max_counter_count() {
+  return std::max<size_t>(get_memory_budget() / 16, 32_MiB) / CounterSet::kCounterBytes;
+}
+
 // Returns a level at which the read of a round finds every successful deletion. Those reach a
 // majority in each datacenter, which includes the leader's.
 ConsistencyLevel select_read_level(ConsistencyLevel write_level) {
@@ -167,6 +175,12 @@ Task<Result<>> CounterLeader::read_counters(const PartitionKey& key, const Reque
       CO_ASSIGN_OR_RETURN(result, co_await local_replica_.read_partition(request));
     }
     co_await counters.add_stored_data(std::move(result.partition));
+    if (counters.get_counter_count() > get_max_counter_count()) {
+      co_return make_error(ErrorCode::overloaded,
+                           "the incremented rows of one partition have over {} counters; increment "
+                           "fewer rows at a time",
+                           get_max_counter_count());
+    }
     unread_ranges.clear();
     has_more = result.has_more &&
                intersect_ranges(ranges, {.start = result.resume_position}, unread_ranges);
@@ -191,11 +205,37 @@ Task<Result<>> CounterLeader::read_all_versions(const PartitionKey& key, Request
   co_return co_await read_counters(key, options, /*is_local=*/false, counters);
 }
 
+Task<Result<Semaphore::Permit>> CounterLeader::reserve_round_memory(TableId table_id,
+                                                                    const CounterSet& counters,
+                                                                    const Batch& batch) {
+  const CounterSet::Size size = co_await counters.measure_deltas(batch.partitions);
+  if (size.cell_count > get_max_counter_count()) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the request changes {} counters of one partition, and the limit is {}; "
+                         "increment fewer rows at a time",
+                         size.cell_count, get_max_counter_count());
+  }
+  const TableSchema* const table = directory_.find_table(table_id);
+  const size_t column_count = table == nullptr ? 0 : table->columns.size();
+  const size_t bytes =
+      std::max<size_t>(size.row_count, 1) * column_count * CounterSet::kCounterBytes;
+  if (bytes <= kMaxUnreservedRoundBytes) co_return Semaphore::Permit();
+  // One slow round does not stop all others.
+  Semaphore::Permit permit = co_await round_memory_.acquire(
+      std::min(bytes, round_capacity_bytes_ / 2), batch.options.deadline);
+  if (permit) co_return permit;
+  co_return make_error(ErrorCode::overloaded,
+                       "an increment of {} rows found no memory before its timeout",
+                       size.row_count);
+}
+
 Task<Result<>> CounterLeader::run_round(const PartitionId& partition_id, Token token,
                                         Batch& batch) {
   const PartitionKey key{partition_id.first, token, partition_id.second};
   // A failed round discards the shared row set, which may have deletions that were not applied.
   CounterSet counters(shared_row_sets_.take_row_set(partition_id));
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit,
+                      co_await reserve_round_memory(key.table_id, counters, batch));
   for (ByteReader reader(batch.partitions); !reader.is_at_end();) {
     co_await counters.add_deltas(reader.read_sized_bytes());
   }

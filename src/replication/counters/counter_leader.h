@@ -7,6 +7,7 @@
 #include "replication/read/read_coordinator.h"
 #include "replication/write/write_coordinator.h"
 #include "runtime/position_file.h"
+#include "runtime/process.h"
 
 namespace widecore::replication {
 
@@ -28,7 +29,8 @@ class CounterLeader {
 
   // The contract is that of Coordinator::write() with RequestOptions::is_increment. Further errors,
   // with nothing applied: not_ready, io_error, corruption: the local replica cannot be read.
-  // overloaded: too many deltas are queued, or a counter has too many raised shards.
+  // overloaded: too many deltas are queued, or a counter has too many raised shards, or the round
+  // has found no memory. invalid_argument: the mutation has too many counters.
   Task<Result<>> apply_deltas(Mutation mutation, RequestOptions options);
 
  private:
@@ -55,6 +57,9 @@ class CounterLeader {
   // Runs rounds until `queue` is empty, and then erases it.
   Task<> run_rounds(Queues::iterator queue, Token token);
   Task<Result<>> run_round(const PartitionId& partition_id, Token token, Batch& batch);
+  // Waits for the memory of a round, whose rows may have stored cells in all columns.
+  Task<Result<Semaphore::Permit>> reserve_round_memory(TableId table_id, const CounterSet& counters,
+                                                       const Batch& batch);
   // Adds the stored data to `counters`: that of this replica, or else that at the level of
   // `options`.
   Task<Result<>> read_counters(const PartitionKey& key, const RequestOptions& options,
@@ -78,6 +83,8 @@ class CounterLeader {
 
   Queues queues_;  // Of the partitions that have a round, with the batches that follow it.
   size_t queued_bytes_ = 0;
+  const size_t round_capacity_bytes_ = std::max<size_t>(get_memory_budget() / 32, 4_MiB);
+  Semaphore round_memory_{round_capacity_bytes_};
   std::set<PartitionId> folding_partitions_;
   SharedRowSetCache shared_row_sets_;
   const MonotonicTime start_time_ = get_monotonic_time();

@@ -181,6 +181,28 @@ class CounterSet::RowEncoder {
   std::deque<ByteBuffer> cell_bytes_;
 };
 
+Task<CounterSet::Size> CounterSet::measure_deltas(Bytes partitions) const {
+  Size size;
+  const auto count_cells = [&](CellCursor cells) {
+    for (Cell cell; cells.read_next(cell);) ++size.cell_count;
+  };
+  for (ByteReader reader(partitions); !reader.is_at_end();) {
+    const PartitionView view = parse_partition(reader.read_sized_bytes());
+    count_cells(CellCursor(view.header.static_cells));
+    for (EntryCursor entry(view.entries); entry.is_valid(); entry.advance()) {
+      if (!entry.is_row()) continue;
+      ++size.row_count;
+      count_cells(entry.get_row().get_cells());
+      co_await yield_if_needed();
+    }
+  }
+  if (!shared_row_set_) co_return size;
+  for (ByteReader reader(shared_row_set_->positions); !reader.is_at_end(); ++size.row_count) {
+    reader.read_sized_bytes();
+  }
+  co_return size;
+}
+
 Task<> CounterSet::add_deltas(Bytes partition) {
   const PartitionView view = parse_partition(partition);
   Deltas deltas;
@@ -228,22 +250,18 @@ Task<> CounterSet::add_deltas(Bytes partition) {
 
 Task<> CounterSet::complete_row_sets(const TableSchema& table) {
   // `table` may be gone after a yield.
-  std::vector<ColumnId> static_ids;
-  std::vector<ColumnId> regular_ids;
   for (const ColumnSchema& column : table.columns) {
     if (column.is_primary_key()) continue;
-    (column.kind == ColumnKind::regular ? regular_ids : static_ids).push_back(column.id);
+    (column.kind == ColumnKind::regular ? regular_ids_ : static_ids_).push_back(column.id);
   }
-  const auto add_row = [&](Bytes position, std::span<const uint64_t> row_set_ids) {
-    for (const ColumnId id : position.empty() ? static_ids : regular_ids) {
-      counters_[{std::string(position), id}].row_set_ids.assign(row_set_ids.begin(),
-                                                                row_set_ids.end());
-    }
-  };
+  std::ranges::sort(static_ids_);
+  std::ranges::sort(regular_ids_);
   const bool uses_shared_row_set = shared_row_set_ && shareable_bytes_ > 0;
   if (uses_shared_row_set) {
     for (ByteReader reader(shared_row_set_->positions); !reader.is_at_end();) {
-      add_row(reader.read_sized_bytes(), std::array{shared_row_set_->id});
+      const Bytes position = reader.read_sized_bytes();
+      if (get_column_ids(position).empty()) continue;
+      rows_[std::string(position)].row_set_ids.push_back(shared_row_set_->id);
       co_await yield_if_needed();
     }
     shared_row_set_->positions.clear();
@@ -251,18 +269,21 @@ Task<> CounterSet::complete_row_sets(const TableSchema& table) {
       other_changes_.emplace_back(shared_row_set_->deletions.view());
     }
   }
-  constexpr ColumnId kMaxColumnId = std::numeric_limits<ColumnId>::max();
-  for (auto entry = counters_.begin(); entry != counters_.end();) {
-    const std::string& position = entry->first.first;
-    const auto row_end = counters_.upper_bound({position, kMaxColumnId});
-    absl::InlinedVector<uint64_t, 4> row_set_ids;
-    for (; entry != row_end; ++entry) {
-      std::ranges::copy(entry->second.row_set_ids, std::back_inserter(row_set_ids));
-      for (const Delta& delta : entry->second.deltas) row_set_ids.push_back(delta.row_set_id);
+  for (const auto& [key, state] : counters_) {
+    RowState& row = rows_[key.first];
+    for (const Delta& delta : state.deltas) row.row_set_ids.push_back(delta.row_set_id);
+    sort_unique_ids(row.row_set_ids);
+    co_await yield_if_needed();
+  }
+  for (auto& [key, state] : counters_) {
+    if (std::ranges::binary_search(get_column_ids(key.first), key.second)) {
+      state.row_set_ids = rows_[key.first].row_set_ids;
     }
-    sort_unique_ids(row_set_ids);
-    add_row(position, row_set_ids);
-    if (uses_shared_row_set && std::ranges::binary_search(row_set_ids, shared_row_set_->id)) {
+    co_await yield_if_needed();
+  }
+  if (!uses_shared_row_set) co_return;
+  for (const auto& [position, row] : rows_) {
+    if (std::ranges::binary_search(row.row_set_ids, shared_row_set_->id)) {
       append_sized_bytes(shared_row_set_->positions, position);
     }
     co_await yield_if_needed();
@@ -273,6 +294,7 @@ Task<CounterSet> CounterSet::copy_foldable_counters() const {
   CounterSet copy;
   for (const auto& [key, state] : counters_) {
     if (!state.needs_fold()) continue;
+    copy.rows_.try_emplace(key.first);
     copy.counters_.emplace_hint(
         copy.counters_.end(), key,
         State{.group_timestamp = state.group_timestamp, .fold_limit = state.fold_limit});
@@ -283,10 +305,9 @@ Task<CounterSet> CounterSet::copy_foldable_counters() const {
 
 Task<ByteBuffer> CounterSet::encode_ranges() const {
   ByteBuffer ranges;
-  Bytes previous_position;
-  for (const auto& [key, state] : counters_) {
-    if (std::exchange(previous_position, key.first) == key.first) continue;
-    const Bytes prefix = get_row_prefix(key.first);
+  for (const auto& [position, row] : rows_) {
+    if (position.empty()) continue;
+    const Bytes prefix = get_row_prefix(position);
     append_range(ranges, {prefix, std::string(prefix) + kAfterSuffix});
     co_await yield_if_needed();
   }
@@ -303,8 +324,7 @@ Task<> CounterSet::add_version(Bytes partition) {
   partition_deletion_timestamp_ =
       std::max(partition_deletion_timestamp_, view.header.tombstone.timestamp);
   EntryCursor entry(view.entries);
-  for (auto& [key, state] : counters_) {
-    const auto& [position, column_id] = key;
+  for (auto& [position, row_state] : rows_) {
     Row row{.cells = position.empty() ? view.header.static_cells : Bytes()};
     Tombstone range_tombstone;
     if (!position.empty()) {
@@ -312,11 +332,21 @@ Task<> CounterSet::add_version(Bytes partition) {
       if (entry.is_valid()) range_tombstone = entry.get_range_tombstone();
       if (entry.is_valid() && entry.get_position() == position) row = entry.get_row();
     }
-    state.tombstone =
-        std::max({state.tombstone, view.header.tombstone, range_tombstone, row.tombstone});
+    row_state.tombstone =
+        std::max({row_state.tombstone, view.header.tombstone, range_tombstone, row.tombstone});
     CellCursor cursor = row.get_cells();
-    for (Cell cell; cursor.read_next(cell) && cell.column_id <= column_id;) {
-      if (cell.column_id == column_id) state.cells.push_back(cell);
+    for (Cell cell; cursor.read_next(cell);) {
+      Key key{position, cell.column_id};
+      auto counter = counters_.find(key);
+      if (counter == counters_.end()) {
+        if (!std::ranges::binary_search(get_column_ids(position), cell.column_id)) continue;
+        counter = counters_.emplace(std::move(key), State{row_state.row_set_ids}).first;
+      }
+      counter->second.cells.push_back(cell);
+    }
+    for (auto counter = counters_.lower_bound({position, 0});
+         counter != counters_.end() && counter->first.first == position; ++counter) {
+      counter->second.tombstone = row_state.tombstone;
     }
     co_await yield_if_needed();
   }
@@ -349,6 +379,19 @@ Task<> CounterSet::resolve_row_set_ids(Timestamp min_continued_group) {
       Exclusions& row_set = exclusions_by_row_set[id];
       row_set.tombstone_hash += counter.tombstone_hash;
       row_set.max_ended_group = std::max(row_set.max_ended_group, counter.max_ended_group);
+    }
+    co_await yield_if_needed();
+  }
+  // The ids must not depend on which counters have a state.
+  for (const auto& [position, row] : rows_) {
+    if (row.tombstone.timestamp <= partition_deletion_timestamp_) continue;
+    uint64_t tombstone_hash = 0;
+    for (const ColumnId id : get_column_ids(position)) {
+      if (counters_.contains({position, id})) continue;
+      tombstone_hash += add_to_hash(compute_hash(position, id), row.tombstone.timestamp);
+    }
+    for (const uint64_t id : row.row_set_ids) {
+      exclusions_by_row_set[id].tombstone_hash += tombstone_hash;
     }
     co_await yield_if_needed();
   }

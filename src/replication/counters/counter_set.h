@@ -39,12 +39,24 @@ class CounterSet {
   explicit CounterSet(std::optional<SharedRowSet> shared_row_set = std::nullopt)
       : shared_row_set_(std::move(shared_row_set)) {}
 
+  // The estimated memory of each counter that has a delta or stored cells.
+  static constexpr size_t kCounterBytes = 512;
+  struct Size {
+    size_t row_count = 0;  // Without the static row.
+    size_t cell_count = 0;
+  };
+  // Returns the size that the set would have with `partitions`, each of which has its size before
+  // it. A row counts once for each of them.
+  Task<Size> measure_deltas(Bytes partitions) const;
+
   // `partition` is one statement or batch. It has deltas, and possibly deletions.
   Task<> add_deltas(Bytes partition);
-  // Adds the counters without a delta that belong to the row sets. Call it after add_deltas().
+  // Adds all counters of the rows to the row sets. Call it after add_deltas().
   Task<> complete_row_sets(const TableSchema& table);
 
   bool is_empty() const { return counters_.empty(); }
+  // Of those with a delta or stored cells. The others take no memory.
+  size_t get_counter_count() const { return counters_.size(); }
   // Returns the Slice::ranges of the counters' rows.
   Task<ByteBuffer> encode_ranges() const;
   // Adds the cells and tombstones that a read has returned, in any order and with any duplicates.
@@ -102,9 +114,17 @@ class CounterSet {
       return fold_limit.generation != 0 || fold_limit.raised_generation != 0;
     }
   };
+  // What all counters of a row have in common.
+  struct RowState {
+    absl::InlinedVector<uint64_t, 2> row_set_ids;
+    Tombstone tombstone;  // Of the partition, a range or the row.
+  };
   using Shards = absl::InlinedVector<std::pair<CounterShard, Timestamp>, 2>;
   class RowEncoder;
 
+  std::span<const ColumnId> get_column_ids(Bytes position) const {
+    return position.empty() ? static_ids_ : regular_ids_;
+  }
   Task<> add_version(Bytes partition);
   // Reconciles the cells, and replaces each row set id by the one that its shards have.
   Task<> resolve_row_set_ids(Timestamp min_continued_group);
@@ -115,7 +135,11 @@ class CounterSet {
                      Shards& shards);
   void update_shared_row_set(size_t write_size);
 
+  std::map<std::string, RowState> rows_;  // By position. It has the row of each of `counters_`.
   std::map<Key, State> counters_;
+  // The counters of the table, sorted. Empty in a result of copy_foldable_counters().
+  std::vector<ColumnId> static_ids_;
+  std::vector<ColumnId> regular_ids_;
   // By Delta::statement_id: the timestamp of all shards of a statement that is not settled.
   std::map<uint64_t, Timestamp> statement_timestamps_;
   std::deque<ByteBuffer> stored_partitions_;

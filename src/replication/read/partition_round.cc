@@ -51,6 +51,18 @@ void PartitionRound::call_local_replica(ReadRound::LocalCall call) {
   call.start_task(local_replica_.read_partition(request_), local_result_);
 }
 
+bool PartitionRound::try_retain_answer(size_t response_bytes) {
+  retained_response_bytes_ += response_bytes;
+  return reservation_ == nullptr ||
+         reservation_->try_reserve(local_result_.partition.size() + retained_response_bytes_);
+}
+
+size_t PartitionRound::get_result_bytes() const {
+  size_t bytes = local_result_.partition.size();
+  for (const ReadResult& result : remote_results_) bytes += result.partition.size();
+  return bytes;
+}
+
 Result<> PartitionRound::decode_answers() {
   results_.resize(plan_.replicas.size());
   for (size_t index = 0; index < results_.size(); ++index) {

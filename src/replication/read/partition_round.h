@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "replication/read/result_memory.h"
 #include "replication/replica/tracked_read_rule.h"
 #include "replication/request/read_round.h"
 
@@ -30,6 +31,12 @@ class PartitionRound final : private ReadRound::Request {
   // replica that is asked opens one, and `ids` receives them.
   void use_snapshots(SnapshotIds& ids, bool are_new, MonotonicTime deadline);
 
+  // The round fails if `reservation`, which must outlive it, cannot cover the answers that it
+  // retains while it waits.
+  void limit_memory(ResultMemory::Reservation& reservation) { reservation_ = &reservation; }
+  // Of `local_result` and of the remote answers. Requires decode_answers().
+  size_t get_result_bytes() const;
+
   // Awaitable: see ReadRound.
   ReadRound& run_round() { return round_; }
   const ReadRound& get_round() const { return round_; }
@@ -47,6 +54,7 @@ class PartitionRound final : private ReadRound::Request {
  private:
   void append_request(ByteBuffer& output, const PlannedReplica& receiver) override;
   void call_local_replica(ReadRound::LocalCall call) override;
+  bool try_retain_answer(size_t response_bytes) override;
   SnapshotId assign_snapshot_id(NodeId node);
 
   LocalReplica& local_replica_;
@@ -57,6 +65,8 @@ class PartitionRound final : private ReadRound::Request {
   const TrackedReadRule* rule_ = nullptr;
   TrackedReadRule::View view_;
   SnapshotIds* snapshot_ids_ = nullptr;
+  ResultMemory::Reservation* reservation_ = nullptr;
+  size_t retained_response_bytes_ = 0;
   ReadRound round_;
   std::vector<ReadResult> remote_results_;
   absl::InlinedVector<ReadResult*, 3> results_;

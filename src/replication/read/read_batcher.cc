@@ -144,7 +144,13 @@ void ReadBatcher::start_planned_read(BatchedRead& read, const ReadPlan& plan, Ch
     if (!local_replica_.try_read_cached(read.command, cached_result_)) {
       return start_miss(checked, plan, batch);
     }
-    read.early_result_ = std::move(cached_result_);
+    if (const size_t size = cached_result_.partition.size();
+        size > ResultMemory::kMaxUnreservedBytes) [[unlikely]] {
+      read.early_result_permit_ = single_reader_.get_result_memory().try_acquire(size);
+      // Without memory, the cache is read again after the check.
+      checked.has_early_result = static_cast<bool>(read.early_result_permit_);
+    }
+    if (checked.has_early_result) read.early_result_ = std::move(cached_result_);
   }
   add_check(checked, plan, batch);
 }
@@ -299,7 +305,18 @@ DetachedTask ReadBatcher::run_miss(CheckedRead checked, const ReadPlan& plan, Ch
       miss.is_checked.is_set()) [[unlikely]] {
     read.options.trace->record_wait(duration, nullptr);
   }
+  Semaphore::Permit permit;
+  if (result && result->partition.size() > ResultMemory::kMaxUnreservedBytes &&
+      !miss.is_checked.is_set()) [[unlikely]] {
+    permit = single_reader_.get_result_memory().try_acquire(result->partition.size());
+    if (!permit) {
+      *result = {};
+      co_await miss.is_checked.wait();
+      co_return restart_read(read, /*may_be_tracked=*/true);
+    }
+  }
   co_await miss.is_checked.wait();
+  permit.release();
   if (!result) [[unlikely]] {
     // The other replicas' disks would have to do more than the excess of this one.
     if (result.error().code != ErrorCode::overloaded)
@@ -356,8 +373,10 @@ void ReadBatcher::restart_read(BatchedRead& read, bool may_be_tracked) {
 void ReadBatcher::complete_read(const CheckedRead& checked, const ReadPlan& plan,
                                 bool is_confirmed) {
   BatchedRead& read = *checked.read;
+  read.early_result_permit_.release();
   if (!is_confirmed) [[unlikely]] {
     metrics_.unconfirmed_reads.increment();
+    read.early_result_ = {};
     run_single_read(read, plan, CacheState::unread);
   } else if (checked.has_early_result) {
     metrics_.local_tracked_reads.increment();

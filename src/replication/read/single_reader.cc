@@ -47,8 +47,20 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, CacheSta
 
   // A replica that cannot confirm a check answers as in a digest read. If that leaves the read
   // undecided, a digest round follows.
-  for (bool is_tracked = plan.is_tracked;;
-       is_tracked = false, is_cached = local_replica_.try_read_cached(command, read.local_result)) {
+  ResultMemory::Reservation memory(result_memory_);
+  bool is_tracked = plan.is_tracked;
+  const auto prepare_next_round = [&] {
+    if (memory.has_failed()) return;
+    is_tracked = false;
+    is_cached = local_replica_.try_read_cached(command, read.local_result);
+  };
+  for (;; prepare_next_round()) {
+    if (memory.has_failed() ||
+        (is_cached && !memory.try_reserve(read.local_result.partition.size()))) [[unlikely]] {
+      read.local_result = {};
+      CO_RETURN_IF_ERROR(co_await memory.wait_for_memory(read.options.deadline));
+      is_cached = local_replica_.try_read_cached(command, read.local_result);
+    }
     const TrackedReadRule::View view = rule_.open_view(key);
     is_tracked &= rule_.is_synced(view);
     RoundSettings settings{.verb = kReadVerb,
@@ -61,10 +73,12 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, CacheSta
     PartitionRound round(rounds_, local_replica_, plan, settings,
                          {.command = command, .coordinator = plan.replicas[0].node},
                          read.local_result);
+    round.limit_memory(memory);
     if (is_tracked) round.request_checks(rule_, view);
     // After a cache miss the peers get no digest, so that all disks are read concurrently.
     if (is_cached) round.add_cached_answer();
     if (!co_await round.run_round()) {
+      if (memory.has_failed()) continue;
       // The other replicas' disks would have to do more than the excess of this one.
       if (settings.data_replica_timeout && !round.get_round().is_data_replica_overloaded()) {
         continue;
@@ -82,6 +96,8 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, CacheSta
       metrics_.local_tracked_reads.increment();
       co_return std::move(*result);
     }
+    if (result == nullptr && !memory.try_reserve(round.get_result_bytes())) [[unlikely]]
+      continue;
     metrics_.digest_reads.increment();
     // Every replica caches a hot partition, and many reads overlap each of its writes.
     if (result == nullptr && plan.is_tracked && hot_keys_.is_hot(key)) [[unlikely]] {

@@ -2,6 +2,7 @@
 
 #include "replication/hot_keys/hot_key_monitor.h"
 #include "replication/read/read_repair.h"
+#include "replication/read/result_memory.h"
 
 namespace widecore::replication {
 
@@ -33,6 +34,8 @@ class SingleReader {
   size_t choose_remote_data_replica(const ReplicaMap& replica_map, const ReadPlan& plan,
                                     const PartitionKey& key, CacheState state);
 
+  ResultMemory& get_result_memory() { return result_memory_; }
+
  private:
   // The two digest answers of `round` differ. Returns the one that a third replica confirms, or
   // null if there is no current third replica, or if that is slow or confirms neither.
@@ -44,6 +47,7 @@ class SingleReader {
   ReadRoundFactory& rounds_;
   ReadRepairer& repairer_;
   ReplicationMetrics& metrics_;
+  ResultMemory result_memory_;
 };
 
 }  // namespace widecore::replication

@@ -129,6 +129,8 @@ void ReadRound::handle_answer(Attempt& attempt, ByteBuffer response) {
       !factory_.deliveries_.has_acknowledged_writes(attempt.target->node, attempt.start_time);
   quorum_.record_answer(attempt.group);
   if (quorum_.is_reached()) return finish_after_local_answer(now);
+  if (!request_.try_retain_answer(attempt.response.size())) [[unlikely]]
+    return finish_round(now);
   if (has_retracted_answer) start_required_attempts(now);
 }
 

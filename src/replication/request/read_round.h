@@ -60,6 +60,9 @@ class ReadRound {
     virtual void call_local_replica(LocalCall call);
     // A request that was sent has ended with `error`. A cancelled one has no such call.
     virtual void record_error(const Error& /*error*/) {}
+    // The round would retain an answer of `response_bytes` while it waits for others. If this
+    // returns false, it fails instead.
+    virtual bool try_retain_answer(size_t /*response_bytes*/) { return true; }
 
    protected:
     ~Request() = default;

@@ -43,6 +43,8 @@ constexpr size_t kMinMissLimit = 64;
 constexpr size_t kMaxMissLimit = 1024;
 // Waiting misses lend at most this multiple of the ordinary pool. Each still uses a few kilobytes.
 constexpr size_t kMaxLentPoolFactor = 3;
+// Of max_queued_bytes. The frames of one connection cannot reach it, so they get back-pressure.
+constexpr size_t kRequeueLimitFactor = 6;
 
 bool is_lookup(const AdmissionQueue::Request& request) {
   return request.statement_kind == cql::StatementKind::lookup;
@@ -191,6 +193,29 @@ size_t AdmissionQueue::compute_lent_bytes(const Pool& pool) const {
   if (&pool != &get_pool(RequestClass::ordinary) || pool.executing_count == 0) return 0;
   return std::min(get_waiting_miss_count_() * pool.executing_bytes / pool.executing_count,
                   kMaxLentPoolFactor * pool.max_executing_bytes);
+}
+
+bool AdmissionQueue::try_grow_permit(Permit& permit, size_t bytes, bool may_overdraw) {
+  Pool& pool = *permit.flow->pool;
+  bytes = std::min(bytes, pool.max_executing_bytes / 2);
+  if (bytes <= permit.bytes) return true;
+  const size_t added_bytes = bytes - permit.bytes;
+  // Underestimated requests leave half of the memory to lookups.
+  const size_t limit_bytes = &pool == &get_pool(RequestClass::ordinary)
+                                 ? pool.max_executing_bytes / 2
+                                 : pool.max_executing_bytes;
+  if (!may_overdraw &&
+      (permit.is_from_reserve || pool.executing_bytes + added_bytes > limit_bytes)) {
+    return false;
+  }
+  (permit.is_from_reserve ? pool.used_reserve_bytes : pool.executing_bytes) += added_bytes;
+  permit.flow->executing_bytes += added_bytes;
+  permit.bytes = bytes;
+  return true;
+}
+
+bool AdmissionQueue::can_requeue_large_request() const {
+  return queued_bytes_ < kRequeueLimitFactor * options_.max_queued_bytes;
 }
 
 void AdmissionQueue::release_permit(Permit permit) {

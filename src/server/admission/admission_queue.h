@@ -81,7 +81,8 @@ class AdmissionQueue {
     ByteBuffer body;
     Semaphore::Permit frame_permit;  // Of a large body.
     cql::ArrivalInterval socket_arrival;
-    size_t known_response_size = 0;  // Of an earlier execution, whose response was discarded.
+    size_t known_response_size = 0;    // Of an earlier execution, whose response was discarded.
+    size_t required_memory_bytes = 0;  // Of an earlier execution, whose permit could not grow.
     // The connection's keyspace at the first classification, which a later USE must not change.
     std::optional<std::string> keyspace;
     std::optional<cql::StatementKind> statement_kind;  // Absent while it is unknown.
@@ -112,7 +113,12 @@ class AdmissionQueue {
 
   // Later calls execute_request() or reject_request() of `client`.
   void enqueue_request(Client& client, std::unique_ptr<Request> request);
+  // Enlarges `permit` to `bytes`, or to the most that a request can get. Returns false if the class
+  // lacks that memory, unless `may_overdraw` is set: its next requests then wait.
+  bool try_grow_permit(Permit& permit, size_t bytes, bool may_overdraw);
   void release_permit(Permit permit);
+  // Whether a request with a large body, whose frame memory is released, may be enqueued again.
+  bool can_requeue_large_request() const;
   // If this is false, `client` awaits Client::wait_for_dequeue() before it reads another request.
   bool has_space_for(const Client& client) const;
 

@@ -30,6 +30,8 @@ class FrameReceiver {
     return large_frame_memory_.has_waiters() || medium_frame_memory_.has_waiters();
   }
 
+  // A larger body needs receive_body().
+  static constexpr size_t kMaxSmallBodySize = 16_KiB;
   // The protocol's own limit.
   static constexpr size_t kMaxProtocolBodySize = 256_MiB;
 

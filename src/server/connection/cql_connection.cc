@@ -18,8 +18,6 @@ using protocol::Opcode;
 
 // A larger body is refused during the handshake.
 constexpr size_t kMaxHandshakeBodySize = 64_KiB;
-// A larger body needs the memory of the FrameReceiver.
-constexpr size_t kMaxSmallBodySize = 16_KiB;
 // A client that is this far behind is disconnected instead of receiving another event.
 constexpr size_t kMaxUnsentBytesForEvent = 16_MiB;
 // The input of a client without credentials stays in the kernel until it is needed.
@@ -57,9 +55,10 @@ Task<> CqlConnection::read_frames(const PendingLogin& pending_login) {
     const bool is_ready = handshake_.is_complete();
     socket_.set_read_ahead_switch(is_ready ? services_.admission.get_congestion_flag()
                                            : kIsHandshakeReadAheadDisabled);
-    if (!co_await socket_.wait_for_input(kFrameHeaderSize,
-                                         is_ready ? kNoDeadline : handshake_deadline)) {
-      co_return;
+    if (!co_await socket_.wait_for_input(1, is_ready ? kNoDeadline : handshake_deadline)) co_return;
+    if (socket_.get_input().size() < kFrameHeaderSize) [[unlikely]] {
+      const MonotonicTime deadline = is_ready ? get_client_deadline() : handshake_deadline;
+      if (!co_await socket_.wait_for_input(kFrameHeaderSize, deadline)) co_return;
     }
     // With many connections, each request would miss the CPU cache for one member after another.
     storage::prefetch_bytes(this, sizeof(*this));
@@ -90,7 +89,7 @@ Task<> CqlConnection::read_frames(const PendingLogin& pending_login) {
       }
       request->frame_permit = std::move(*permit);
     }
-    if (header.body_size <= kMaxSmallBodySize || !is_ready) [[likely]] {
+    if (header.body_size <= FrameReceiver::kMaxSmallBodySize || !is_ready) [[likely]] {
       if (!co_await socket_.wait_for_input(header.body_size, get_client_deadline())) co_return;
       request->body.assign(socket_.get_input().substr(0, header.body_size));
       socket_.consume_input(header.body_size);
@@ -132,8 +131,8 @@ Result<> CqlConnection::handle_frame(std::unique_ptr<QueuedRequest> request) {
   const bool is_statement =
       is_ready && (header.opcode == Opcode::execute || header.opcode == Opcode::query ||
                    header.opcode == Opcode::batch || header.opcode == Opcode::prepare);
-  if (const size_t size = get_uncompressed_size(*request); is_statement && size > kMaxSmallBodySize)
-      [[unlikely]] {
+  if (const size_t size = get_uncompressed_size(*request);
+      is_statement && size > FrameReceiver::kMaxSmallBodySize) [[unlikely]] {
     // Decompression waits for the request's permit.
     RETURN_IF_ERROR(services_.frame_receiver.check_body_size(size));
   } else {

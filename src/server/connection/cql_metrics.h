@@ -20,7 +20,7 @@ struct CqlMetrics {
   Counter& shed_requests = register_counter("widecore_cql_shed_requests_total",
                                             "Requests rejected because of their queueing delay.");
   Counter& requeued_reads = register_counter(
-      "widecore_cql_requeued_reads_total", "Reads whose result was discarded for lack of memory.");
+      "widecore_cql_requeued_reads_total", "Requests that were executed again for lack of memory.");
   Counter& request_errors = register_counter("widecore_cql_errors_total", "CQL error responses.");
   Counter& protocol_errors =
       register_counter("widecore_cql_protocol_errors_total", "Malformed or unexpected CQL frames.");

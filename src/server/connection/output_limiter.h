@@ -51,7 +51,8 @@ class OutputLimiter {
   void suspend_client_if_needed(RequestClass request_class, size_t response_size);
   // Whether a response of this size would add to unsent output that exceeds its limit already.
   bool would_exceed_limit(size_t response_size) const {
-    return memory_.is_full() && response_size >= kMinAccountedOutputBytes;
+    return memory_.is_full() && (response_size >= kMinAccountedOutputBytes ||
+                                 (response_size >= kMinDiscardedBytes && is_backlogged()));
   }
   // Call after a response was appended.
   void account_unsent_output();
@@ -59,6 +60,8 @@ class OutputLimiter {
  private:
   // Above this, a connection's requests wait until the client has consumed its responses.
   static constexpr size_t kMaxUnsentBytes = 512_KiB;
+  // The smallest permit of a request covers about this much.
+  static constexpr size_t kMinDiscardedBytes = 16_KiB;
 
   // Accounts for the unsent output until the client has read most of it, or stalls. Both then end
   // the suspension of its requests.

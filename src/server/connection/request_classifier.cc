@@ -11,8 +11,6 @@ using protocol::Opcode;
 
 // The estimated memory of a request in the coordinator, apart from its body and its response.
 constexpr size_t kRequestOverheadBytes = 8_KiB;
-// A result exists as disk blocks or a replica's message, as rows, as a response and as output.
-constexpr size_t kResponseCopyCount = 4;
 // A statement that has had no response yet is assumed to return a full page.
 constexpr size_t kUnknownResponseSize = 1_MiB;
 // A response of this size needs output memory, and a scan reads as much in each step.
@@ -101,6 +99,7 @@ RequestClass RequestClassifier::select_request_class(const QueuedRequest& reques
   if (request.statement_kind == StatementKind::scan) return RequestClass::scan;
   if (request.statement_kind == StatementKind::metadata_change)
     return RequestClass::metadata_change;
+  if (request.required_memory_bytes != 0) return RequestClass::large;
   // A long QUERY may be a write. Behind slow reads it would hold frame memory that all classes
   // need.
   if (!request.statement_kind && request.header.opcode == Opcode::query) {
@@ -122,8 +121,13 @@ RequestClassifier::MemoryEstimate RequestClassifier::estimate_memory(
   const size_t response_size =
       std::max(estimate.value_or(kUnknownResponseSize),
                request.request_class == RequestClass::scan ? kMinLargeResponseSize : 0);
-  return {estimate.value_or(0), get_uncompressed_size(request) + kRequestOverheadBytes +
-                                    kResponseCopyCount * response_size};
+  return {estimate.value_or(0), estimate_request_memory(request) +
+                                    std::max(cql::RequestMemory::kResultCopyCount * response_size,
+                                             request.required_memory_bytes)};
+}
+
+size_t RequestClassifier::estimate_request_memory(const QueuedRequest& request) {
+  return get_uncompressed_size(request) + kRequestOverheadBytes;
 }
 
 RequestClassifier::SizeEstimate RequestClassifier::get_size_estimate(

@@ -32,6 +32,8 @@ class RequestClassifier {
     size_t total_bytes = 0;
   };
   MemoryEstimate estimate_memory(const QueuedRequest& request) const;
+  // The part of that which does not depend on the execution.
+  static size_t estimate_request_memory(const QueuedRequest& request);
 
   struct SizeEstimate {
     size_t entry = 0;  // In the ResponseSizeEstimator.

@@ -19,6 +19,9 @@ using protocol::OperationKind;
 constexpr size_t kMaxUnsentHandshakeBytes = 4_KiB;
 // A read whose estimate was this many times too small may be executed again.
 constexpr size_t kMaxUnderestimate = 2;
+// A request that needs up to this multiple of its own size, as a batch of small statements does, is
+// never executed again for lack of memory.
+constexpr size_t kMaxOverdraftFactor = 16;
 // A connection with more writes for each of its reads is a bulk load.
 constexpr uint32_t kMaxWritesPerRead = 16;
 constexpr uint32_t kMaxReadCredit = 16 * kMaxWritesPerRead;
@@ -106,8 +109,10 @@ RequestClass RequestExecutor::classify_request(QueuedRequest& request) {
     cql::refresh_service_level(services_.cluster.get_metadata()->get_schema(), session);
   }
   const RequestClass request_class = services_.classifier.classify_request(request);
-  return request_class == RequestClass::ordinary && is_bulk_request(request) ? RequestClass::bulk
-                                                                             : request_class;
+  const bool may_be_bulk = request_class == RequestClass::ordinary ||
+                           (request_class == RequestClass::large && is_write(request) &&
+                            request.required_memory_bytes != 0);
+  return may_be_bulk && is_bulk_request(request) ? RequestClass::bulk : request_class;
 }
 
 bool RequestExecutor::is_bulk_request(const QueuedRequest& request) {
@@ -135,6 +140,8 @@ void RequestExecutor::execute_request(std::unique_ptr<QueuedRequest> request,
   std::unique_ptr<RequestState> state = services_.acquire_request_state();
   state->request = std::move(request);
   state->permit = permit;
+  state->executor = this;
+  state->response.memory = {*state, permit.bytes};
   if (const Result<> result = start_request(state); !result) [[unlikely]] {
     writer_.send_error(state->request->header.stream, result.error());
     services_.release_request_state(std::move(state));
@@ -261,6 +268,8 @@ DetachedTask RequestExecutor::serve_request(Bytes message, std::unique_ptr<Reque
       result = co_await processor.execute_request(session, request, response, {arrival});
     }
     if (!result && cql::StatementRunner::can_replan(result.error())) [[unlikely]] {
+      // An execution that may have had an effect cannot return to the queue.
+      response.memory = {};
       result = co_await services_.statement_runner.replan_request(
           session, request, {std::move(result.error()), epoch, arrival}, response);
     }
@@ -275,7 +284,6 @@ void RequestExecutor::start_prepared_request(Bytes message, std::unique_ptr<Requ
     return finish_request(std::move(state), status);
   }
   assign_timestamps(*state->request);
-  state->executor = this;
   state->metadata_epoch = services_.cluster.get_metadata()->get_epoch();
   std::optional<Task<Result<>>> execution = services_.processor.start_request(
       handshake_.get_session(), state->execute_request, state->response,
@@ -290,6 +298,12 @@ void RequestExecutor::start_prepared_request(Bytes message, std::unique_ptr<Requ
 }
 
 ByteBuffer RequestState::acquire_body_buffer() { return executor->services_.acquire_body_buffer(); }
+
+bool RequestState::try_grow_permit(size_t bytes) {
+  const size_t request_bytes = RequestClassifier::estimate_request_memory(*request);
+  return executor->services_.admission.try_grow_permit(
+      permit, request_bytes + bytes, bytes <= kMaxOverdraftFactor * request_bytes);
+}
 
 // Only a replica or a plan refuses a read as stale, and both lead to continue_request().
 void RequestState::finish_request(const Result<>& result) {
@@ -307,6 +321,7 @@ DetachedTask RequestExecutor::await_prepared_request(std::unique_ptr<RequestStat
   if (is_read(state->response)) --unfinished_read_count_;
   if (!result && cql::StatementRunner::can_replan(result.error())) [[unlikely]] {
     state->select.reset();
+    state->response.memory = {};
     result = co_await services_.statement_runner.replan_request(
         handshake_.get_session(), state->execute_request,
         {std::move(result.error()), state->metadata_epoch, state->request->socket_arrival},
@@ -334,6 +349,12 @@ void RequestExecutor::finish_request(std::unique_ptr<RequestState> state, const 
            response, result, socket_.get_remote_address()}));
     }
     writer_.send_result(request.header.stream, response);
+  } else if (const size_t required_bytes = response.memory.get_required_bytes();
+             required_bytes != 0 && (request.body.size() <= FrameReceiver::kMaxSmallBodySize ||
+                                     services_.admission.can_requeue_large_request())) {
+    state->request->required_memory_bytes = required_bytes;
+    services_.metrics.requeued_reads.increment();
+    return requeue_request(std::move(state));
   } else {
     writer_.send_error(request.header.stream, result.error(), response.error_context);
   }

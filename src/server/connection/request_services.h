@@ -57,11 +57,12 @@ struct CqlServerOptions {
 };
 
 // The buffers of one request. They are recycled, so a request normally allocates nothing.
-struct RequestState final : cql::RequestListener {
+struct RequestState final : cql::RequestListener, cql::RequestMemory::Source {
   // These call `executor`, which takes back the ownership of this object if the request ends.
   ByteBuffer acquire_body_buffer() override;
   void finish_request(const Result<>& result) override;
   void continue_request(Task<Result<>> remainder) override;
+  bool try_grow_permit(size_t bytes) override;
 
   RequestExecutor* executor = nullptr;
   std::unique_ptr<AdmissionQueue::Request> request;

@@ -184,7 +184,7 @@ TEST(ConcurrentReadLimiterTest, BoundsAllRequestsAndLeavesEachOneRead) {
   constexpr TableId kTableId{1};
   ConcurrentReadLimiter limiter(32_MiB);
   limiter.record_result(kTableId, 100);
-  ConcurrentReadLimiter::Reservation underestimated = limiter.reserve_reads(kTableId, 200);
+  ConcurrentReadLimiter::Reservation underestimated = limiter.reserve_reads(kTableId, 200, 0);
   EXPECT_EQ(underestimated.read_count, 200);
   EXPECT_TRUE(limiter.try_retain_result(underestimated, 20_MiB));
   EXPECT_FALSE(limiter.try_retain_result(underestimated, 20_MiB));
@@ -194,7 +194,7 @@ TEST(ConcurrentReadLimiterTest, BoundsAllRequestsAndLeavesEachOneRead) {
   std::vector<ConcurrentReadLimiter::Reservation> reservations(100);
   size_t added_count = 0;
   for (ConcurrentReadLimiter::Reservation& reservation : reservations) {
-    reservation = limiter.reserve_reads(kTableId, 200);
+    reservation = limiter.reserve_reads(kTableId, 200, 0);
     added_count += reservation.read_count - 1;
   }
   EXPECT_THAT(added_count, testing::AllOf(testing::Gt(16), testing::Le(32)));
@@ -208,7 +208,7 @@ TEST(ConcurrentReadLimiterTest, ManyQueriesOfSmallRowsNeedOneWaveEach) {
   limiter.record_result(kTableId, 160);
   std::vector<ConcurrentReadLimiter::Reservation> reservations(30);
   for (ConcurrentReadLimiter::Reservation& reservation : reservations) {
-    reservation = limiter.reserve_reads(kTableId, 100);
+    reservation = limiter.reserve_reads(kTableId, 100, 0);
     EXPECT_EQ(reservation.read_count, 100);
   }
 }

@@ -41,5 +41,26 @@ TEST(TlsStreamTest, SentAndUnsentBytesNeverExceedTheFinalOffset) {
   });
 }
 
+TEST(TlsStreamTest, InputEndsIfThePeerStallsInsideARecord) {
+  run_in_simulation(
+      []() -> Task<> {
+        CO_ASSERT_OK_AND_ASSIGN(Listener listener,
+                                listen_on({make_ipv4_address(10, 0, 0, 1), 9042}));
+        for (const Bytes prefix : {Bytes("\x17"), Bytes("\x17\x03\x03\x01\x01x")}) {
+          CO_ASSERT_OK_AND_ASSIGN(Socket client, co_await connect_to(listener.get_address()));
+          CO_ASSERT_OK_AND_ASSIGN(auto connection, co_await listener.accept_connection());
+          const Socket server =
+              make_encrypted_socket(Socket(std::move(connection)), /*is_server=*/true);
+          co_await sleep_for(100s);
+          client.get_output().append(prefix);
+          co_await sleep_for(59s);
+          EXPECT_TRUE(server.is_open());
+          co_await sleep_for(2s);
+          EXPECT_FALSE(server.is_open());
+        }
+      },
+      {.address = make_ipv4_address(10, 0, 0, 1)});
+}
+
 }  // namespace
 }  // namespace widecore::security

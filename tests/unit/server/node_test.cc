@@ -732,6 +732,21 @@ TEST_F(NodeTest, StalledLargeFramesDoNotBlockSmallRequests) {
   });
 }
 
+TEST_F(NodeTest, ClientThatStallsInsideAFrameHeaderIsDisconnected) {
+  start_nodes(1);
+  run_client([&]() -> Task<> {
+    Socket stalled_socket = co_await open_connection();
+    Socket idle_socket = co_await open_connection();
+    co_await sleep_for(50s);
+    stalled_socket.get_output().append("\x04");
+    co_await sleep_for(59s);
+    EXPECT_TRUE(stalled_socket.is_open());
+    co_await sleep_for(2s);
+    EXPECT_FALSE(stalled_socket.is_open());
+    EXPECT_TRUE(co_await execute_query(idle_socket, kLocalQuery));
+  });
+}
+
 TEST_F(NodeTest, StalledLargeFramesLoseTheirMemoryToOtherRequests) {
   constexpr size_t kSentBytes = 1_MiB;
   start_nodes(1);

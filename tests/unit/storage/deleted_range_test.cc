@@ -314,9 +314,28 @@ TEST_F(GarbageSweepTest, KnownIssueExpiredValuesStayInRecycledFiles) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_on_disk), "is_on_disk");
 }
 
+TEST(RetainedBlocksTest, SkippedRowsAreOmitted) {
+  std::vector<Change> changes;
+  changes.reserve(300);
+  for (uint16_t count = 0; count < 300; ++count) {
+    changes.push_back({.position = make_row_position(count / 100, count % 100), .liveness = {1}});
+  }
+  const ByteBuffer partition = encode_changes(changes);
+  const std::string skipped_row = make_row_position(1, 50);
+  const std::string head = make_row_position(1, 99);
+  ByteBuffer ranges;
+  append_range(ranges, {kMinPosition, get_row_prefix(make_row_position(1, 98))});
+  for (const Slice& slice : {Slice{.group_component_count = 1}, Slice{.ranges = ranges}}) {
+    RetainedBlocks blocks({.slice = slice});
+    blocks.add_block({parse_partition(partition).entries}, {});
+    EXPECT_TRUE(blocks.find_block({get_row_prefix(head)}));
+    EXPECT_FALSE(blocks.find_block({get_row_prefix(skipped_row)}));
+  }
+}
+
 TEST(RetainedBlocksTest, DeletedRangeTakesOneBlock) {
   for (const bool is_reversed : {false, true}) {
-    RetainedBlocks blocks;
+    RetainedBlocks blocks({.slice = {.is_reversed = is_reversed}});
     for (uint16_t count = 0; count < 1000; ++count) {
       const uint16_t index = is_reversed ? count : 999 - count;
       const std::string start = make_boundary(index + 1);

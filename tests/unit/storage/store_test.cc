@@ -153,6 +153,46 @@ TEST_F(StoreTest, ReadUnderConstantWritesEndsAndSeesWholeMutations) {
   EXPECT_EQ(data.rows.front().cells, data.rows.back().cells);
 }
 
+// The writes delete the newest rows of groups, which reveals rows that the read has skipped.
+TEST_F(StoreTest, PartialReadUnderConstantWritesReturnsTheCurrentState) {
+  constexpr uint8_t kGroupCount = 60;
+  constexpr uint16_t kVersionCount = 100;
+  const PartitionKey key = make_key("key");
+  append_rows(key, kGroupCount, 0, kVersionCount);
+  ASSERT_OK(flush_memtables());
+  ByteBuffer ranges;
+  for (uint8_t group = 0; group < kGroupCount; ++group) {
+    append_range(ranges, {get_row_prefix(make_row_position(group, 90)),
+                          get_row_prefix(make_row_position(group, 80))});
+  }
+  bool is_writing = false;
+  machine_.spawn_task([&]() -> Task<> {
+    for (uint16_t count = 0;; co_await sleep_for(300us)) {
+      if (!is_writing) continue;
+      const uint16_t index = kVersionCount - 1 - count / kGroupCount % kVersionCount;
+      const ByteBuffer mutation =
+          encode_changes({{.kind = Change::Kind::row_deletion,
+                           .position = make_row_position(count++ * 7 % kGroupCount, index),
+                           .liveness = {1'000'000, 1}}});
+      EXPECT_OK(store_->submit_write({key, mutation}, {}, nullptr));
+    }
+  });
+  for (const Slice& slice : {Slice{.group_component_count = 1}, Slice{.ranges = ranges},
+                             Slice{.ranges = ranges, .is_reversed = true}}) {
+    const ReadCommand command{.key = key, .slice = slice, .bypass_cache = true};
+    run_task([&]() -> Task<> {
+      ReadResult result;
+      ReadResult expected;
+      is_writing = true;
+      EXPECT_OK(co_await store_->read_partition(command, result));
+      is_writing = false;
+      EXPECT_OK(co_await store_->read_partition(command, expected));
+      EXPECT_GT(expected.live_row_count, 0);
+      EXPECT_EQ(result.partition.view(), expected.partition.view());
+    });
+  }
+}
+
 TEST_F(StoreTest, HoldsFourTimesItsMemoryWithinBudget) {
   constexpr int kPartitionCount = 2000;
   const ByteBuffer row = encode_row(0, 0, 4200);
