@@ -12,7 +12,7 @@ constexpr size_t kScannedPartitionOverhead = 16;
 constexpr size_t kMinHeadsOnlySize = 64_KiB;
 // A result with more bytes for each live row is probably mostly dead.
 constexpr size_t kMinSparseBytesPerLiveRow = 1_KiB;
-// A repeated read yields once for this many blocks with range tombstones from disk.
+// A repeated read yields once for this many blocks of deleted rows from disk.
 constexpr size_t kDeletedBlocksPerYield = 64;
 // After this many, a read fails if writes wait for the memtables that it pins.
 constexpr size_t kMaxBlockingDeletedBlockCount = 1024;
@@ -337,7 +337,8 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, UnflushedSo
                                                     header.tombstone, merged_entries);
       if (uses_cache() && !is_collecting) cache_.insert_block(key, encoded_header, block, point);
       builder.consume_block(block.entries, block.range);
-      follows_deletion = starts_with_marker(block.entries);
+      follows_deletion =
+          starts_with_marker(block.entries) || (header.tombstone && block.entries.empty());
     }
     if (!retained_blocks) retained_blocks = std::make_unique<RetainedBlocks>(command);
   }

@@ -118,6 +118,7 @@ void PartitionReader::reset_partition(const Slice& slice) {
   header_ = {};
   has_limited_range_ = false;
   dead_horizon_ = 0;
+  partition_tombstone_ = {};
   deletion_.reset();
   const uint64_t row_size = slice.group_component_count == 0 ? kEstimatedRowSize : 8_KiB;
   prefetch_size_ = std::min(slice.row_limit * row_size, kMaxPrefetchSize);
@@ -237,6 +238,7 @@ void PartitionReader::merge_source_headers() {
 }
 
 void PartitionReader::omit_covered_versions(Tombstone tombstone) {
+  if (!partition_tombstone_.covers(tombstone.timestamp)) partition_tombstone_ = tombstone;
   for (Source& source : sources_) {
     // What remains is the record, which has only the header.
     if (source.large && source.sstable->get_index().is_covered(*source.large, tombstone)) {
@@ -275,7 +277,13 @@ Tombstone PartitionReader::get_earlier_tombstone() const {
   return tombstone;
 }
 
+bool PartitionReader::is_under_partition_tombstone(const Source& source, BlockIndex block) const {
+  return partition_tombstone_ && source.large &&
+         source.sstable->get_index().is_block_covered(*source.large, block, partition_tombstone_);
+}
+
 bool PartitionReader::is_deleted_at_boundary(const Source& source) const {
+  if (is_under_partition_tombstone(source, source.current_block)) return true;
   return deletion_ && source.large &&
          deletion_->range.includes_boundary(boundary_, slice_.is_reversed) &&
          source.sstable->get_index().is_block_covered(*source.large, source.current_block,
@@ -284,6 +292,10 @@ bool PartitionReader::is_deleted_at_boundary(const Source& source) const {
 
 // Returns the deleted positions of the consecutive covered blocks from the current block on.
 PositionRange PartitionReader::find_deleted_blocks(const Source& source) const {
+  if (is_under_partition_tombstone(source, source.current_block)) {
+    return find_consecutive_blocks(
+        source, [&](BlockIndex block) { return is_under_partition_tombstone(source, block); });
+  }
   const SSTableIndex& index = source.sstable->get_index();
   const Tombstone tombstone = get_earlier_tombstone();
   const PositionRange range = deletion_->range.get_view();

@@ -92,7 +92,7 @@ class PartitionReader {
   // As read_block(), for a caller that merges further inputs.
   Task<Result<BlockVersions>> read_block_versions(PositionRange needed);
 
-  // Stops reading the large versions that the partition tombstone `tombstone` covers entirely.
+  // Stops reading the row blocks that the partition tombstone `tombstone` covers entirely.
   void omit_covered_versions(Tombstone tombstone);
 
   // Does the same within the newest range tombstone at the start of `needed` (its end, if the slice
@@ -129,6 +129,7 @@ class PartitionReader {
   void plan_row_reads(const Source& source, PositionRange unread, bool omits_dead_blocks);
   const Extent* find_extent(const Source& source) const;
   Tombstone get_earlier_tombstone() const;
+  bool is_under_partition_tombstone(const Source& source, BlockIndex block) const;
   bool is_deleted_at_boundary(const Source& source) const;
   PositionRange find_deleted_blocks(const Source& source) const;
   PositionRange find_consecutive_blocks(const Source& source,
@@ -151,6 +152,7 @@ class PartitionReader {
   uint64_t prefetch_size_ = 0;
   bool finds_dead_ranges_ = false;
   WallSeconds dead_horizon_ = 0;
+  Tombstone partition_tombstone_;  // The newest argument of omit_covered_versions().
   std::unique_ptr<DeletedRange> deletion_;
 
   std::string boundary_;  // The side of the needed range that the current block includes.

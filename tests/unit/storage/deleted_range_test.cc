@@ -22,6 +22,10 @@ ByteBuffer encode_deletion(uint16_t first_index, uint16_t end_index, Timestamp t
                           .liveness = {timestamp, 1}}});
 }
 
+ByteBuffer encode_partition_deletion(Timestamp timestamp) {
+  return encode_changes({{.kind = Change::Kind::partition_deletion, .liveness = {timestamp, 1}}});
+}
+
 class DeletedRangeTest : public StoreFixture {
  protected:
   static constexpr uint16_t kRowCount = 3000;
@@ -176,6 +180,46 @@ TEST_F(DeletedRangeTest, ReadSkipsDeletedRowsBesideNewerOnes) {
   const uint64_t initial_count = count_disk_reads();
   EXPECT_EQ(count_rows(key_), 3);
   EXPECT_LE(count_disk_reads() - initial_count, 4);
+}
+
+TEST_F(DeletedRangeTest, ReadSkipsTheBlocksThatAPartitionTombstoneCovers) {
+  for (const uint16_t index : {1000, 2000}) {
+    ASSERT_OK(write_partition(key_, encode_changes({{.position = make_row_position(0, index),
+                                                     .liveness = {kRowCount + 2},
+                                                     .value = "new"}})));
+  }
+  store_rows(4_KiB);
+  ASSERT_OK(write_partition(key_, encode_partition_deletion(kRowCount - 3)));
+  for (const bool is_flushed : {false, true}) {
+    if (is_flushed) ASSERT_OK(flush_memtables());
+    for (const bool is_reversed : {false, true}) {
+      const uint64_t initial_count = count_disk_reads();
+      const ReadCommand command{
+          .key = key_, .slice = {.is_reversed = is_reversed}, .bypass_cache = true};
+      ReadResult result;
+      ASSERT_OK(run_task([&] { return store_->read_partition(command, result); }));
+      EXPECT_EQ(result.live_row_count, 5);
+      EXPECT_LE(count_disk_reads() - initial_count, 8);
+    }
+  }
+  ASSERT_OK(run_task([&] { return store_->compact_sstables(); }));
+  EXPECT_EQ(count_rows(key_), 5);
+}
+
+TEST_F(DeletedRangeTest, ReadUnderAPartitionTombstoneFailsInsteadOfBlockingWrites) {
+  select_format_version(3);
+  store_rows(8_KiB);
+  ASSERT_OK(write_partition(key_, encode_partition_deletion(kRowCount - 3)));
+  disk_.get_options().min_latency = disk_.get_options().max_latency = 10ms;
+  std::optional<Result<>> outcome;
+  machine_.spawn_task([&]() -> Task<> {
+    ReadResult result;
+    outcome = co_await store_->read_partition({.key = key_, .bypass_cache = true}, result);
+  });
+  for (uint16_t index = 0; !outcome; ++index) {
+    ASSERT_OK(write_partition(make_key("other"), encode_row(0, index, 200_KiB)));
+  }
+  EXPECT_EQ(get_error_code(*outcome), ErrorCode::overloaded);
 }
 
 TEST_F(DeletedRangeTest, ReadFindsNewerRowsAmongTheSkippedOnes) {
