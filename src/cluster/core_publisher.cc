@@ -1,7 +1,5 @@
 #include "cluster/core_publisher.h"
 
-#include "runtime/cross_core.h"
-
 namespace widecore::cluster {
 namespace {
 
@@ -31,46 +29,89 @@ Task<std::shared_ptr<const Schema>> copy_schema(const Schema& source, const Sche
   co_return schema;
 }
 
+bool have_equal_addresses(const Topology& first, const Topology& second) {
+  return std::ranges::equal(first.nodes, second.nodes,
+                            [](const NodeInfo& left, const NodeInfo& right) {
+                              return left.host_id == right.host_id &&
+                                     left.get_address_claim() == right.get_address_claim();
+                            });
+}
+
 }  // namespace
+
+template <typename Function>
+Task<> CorePublisher::update_core(CoreId core, Function function) {
+  const Semaphore::Permit permit = co_await cores_[core].metadata_mutex.acquire();
+  co_await run_on_core(core, std::move(function));
+}
+
+template <typename Function>
+Task<> CorePublisher::update_all_cores(Function function) {
+  WaitGroup updates;
+  for (CoreId core = 0; core < cores_.size(); ++core) updates.spawn(update_core(core, function));
+  co_await updates.wait();
+}
+
+Task<> CorePublisher::install_metadata(const MetadataState& state,
+                                       const std::set<TableId>& blocked_tables) {
+  co_await yield_if_needed();
+  ClusterService& service = *services_by_core_[get_core_id()];
+  std::shared_ptr<const ClusterMetadata> previous = service.get_metadata();
+  auto schema = previous != nullptr ? previous->share_schema() : nullptr;
+  if (!schema || schema->change_count != state.schema->change_count ||
+      schema->next_table_id != state.schema->next_table_id ||
+      schema->type_history != state.schema->type_history ||
+      schema->feature_level != state.schema->feature_level) {
+    schema = co_await copy_schema(*state.schema, schema.get());
+  }
+  const Topology& topology = *state.topology;
+  const bool is_topology_new = !previous || previous->get_topology().epoch != topology.epoch ||
+                               !have_equal_addresses(previous->get_topology(), topology);
+  // Each core has its own copy, so that no reference count is shared between cores.
+  auto metadata = std::make_shared<ClusterMetadata>(
+      state.epoch, std::move(schema),
+      is_topology_new ? std::make_shared<const Topology>(topology) : previous->share_topology(),
+      local_node_id_);
+  co_await metadata->compute_placement(previous.get());
+  co_await yield_if_needed();
+  service.install_blocked_tables(blocked_tables);
+  service.install_history(state.history);
+  service.install_metadata(std::move(metadata));
+  co_await yield_if_needed();
+  previous.reset();  // Freeing a large schema takes a time slice of its own.
+}
+
+bool CorePublisher::has_new_addresses(const Topology& topology) const {
+  const auto& published = services_by_core_[0]->get_metadata();
+  return !published || !have_equal_addresses(published->get_topology(), topology);
+}
 
 Task<> CorePublisher::publish_metadata(const MetadataState& state,
                                        const std::set<TableId>& blocked_tables) {
-  const auto published = services_by_core_[0]->get_metadata();
-  const bool is_schema_new = !published ||
-                             published->get_schema().change_count != state.schema->change_count ||
-                             published->get_schema().next_table_id != state.schema->next_table_id ||
-                             published->get_schema().type_history != state.schema->type_history ||
-                             published->get_schema().feature_level != state.schema->feature_level;
-  const std::shared_ptr<const Topology> topology = state.topology;
-  const bool is_topology_new =
-      !published || published->get_topology().epoch != topology->epoch ||
-      !std::ranges::equal(published->get_nodes(), topology->nodes, {}, &NodeInfo::get_address_claim,
-                          &NodeInfo::get_address_claim);
-  if (is_topology_new) co_await publish_addresses(*topology);
-  co_await run_on_all_cores([&, epoch = state.epoch]() -> Task<> {
-    co_await yield_if_needed();
-    ClusterService& service = *services_by_core_[get_core_id()];
-    std::shared_ptr<const ClusterMetadata> previous = service.get_metadata();
-    auto schema = previous != nullptr ? previous->share_schema() : nullptr;
-    if (is_schema_new) schema = co_await copy_schema(*state.schema, schema.get());
-    // Each core has its own copy, so that no reference count is shared between cores.
-    auto metadata = std::make_shared<ClusterMetadata>(
-        epoch, std::move(schema),
-        is_topology_new ? std::make_shared<const Topology>(*topology) : previous->share_topology(),
-        local_node_id_);
-    co_await metadata->compute_placement(previous.get());
-    co_await yield_if_needed();
-    service.install_blocked_tables(blocked_tables);
-    service.install_history(state.history);
-    service.install_metadata(std::move(metadata));
-    co_await yield_if_needed();
-    previous.reset();  // Freeing a large schema takes a time slice of its own.
-  });
+  has_partial_publication_ = false;
+  if (has_new_addresses(*state.topology)) co_await publish_addresses(*state.topology);
+  co_await update_all_cores([&] { return install_metadata(state, blocked_tables); });
 }
 
 Task<> CorePublisher::publish_blocked_tables(const std::set<TableId>& blocked_tables) {
-  co_await run_on_all_cores(
+  co_await update_all_cores(
       [&] { services_by_core_[get_core_id()]->install_blocked_tables(blocked_tables); });
+}
+
+void CorePublisher::publish_to_idle_cores(const std::shared_ptr<const Publication>& publication) {
+  if (has_new_addresses(*publication->state.topology)) return;
+  for (CoreId core = 0; core < cores_.size(); ++core) {
+    CoreState& state = cores_[core];
+    if (state.metadata_mutex.get_available_units() == 0 ||
+        state.partial_publication.lock() == publication) {
+      continue;
+    }
+    state.partial_publication = publication;
+    has_partial_publication_ = true;
+    spawn(update_core(core, [this, publication] {
+      return install_metadata(publication->state, publication->blocked_tables);
+    }));
+  }
 }
 
 // A process asks core 0 to fence its predecessor, which no other core may accept by then.
@@ -87,20 +128,28 @@ Task<> CorePublisher::admit_peers() {
 }
 
 void CorePublisher::update_status(NodeId id, const NodeStatus& status) {
-  const bool is_flush_scheduled = !pending_statuses_.empty();
-  pending_statuses_[id] = status;
-  if (!is_flush_scheduled) spawn(SchedulingClass::system, flush_statuses());
+  for (CoreId core = 0; core < cores_.size(); ++core) {
+    std::map<NodeId, NodeStatus>& statuses = cores_[core].pending_statuses;
+    const bool is_flush_scheduled = !statuses.empty();
+    statuses[id] = status;
+    if (!is_flush_scheduled) spawn(SchedulingClass::system, flush_core_statuses(core));
+  }
 }
 
 Task<> CorePublisher::flush_statuses() {
+  WaitGroup flushes;
+  for (CoreId core = 0; core < cores_.size(); ++core) flushes.spawn(flush_core_statuses(core));
+  co_await flushes.wait();
+}
+
+Task<> CorePublisher::flush_core_statuses(CoreId core) {
   co_await yield_now();  // Collects the updates that the caller is still making.
-  const Semaphore::Permit permit = co_await status_mutex_.acquire();
-  const auto statuses = std::exchange(pending_statuses_, {});
+  const Semaphore::Permit permit = co_await cores_[core].status_mutex.acquire();
+  const auto statuses = std::exchange(cores_[core].pending_statuses, {});
   if (statuses.empty()) co_return;
-  co_await run_on_all_cores([&]() -> Task<> {
-    ClusterService& service = *services_by_core_[get_core_id()];
+  co_await run_on_core(core, [&]() -> Task<> {
     for (const auto& [id, status] : statuses) {
-      service.install_status(id, status);
+      services_by_core_[core]->install_status(id, status);
       co_await yield_if_needed();
     }
   });

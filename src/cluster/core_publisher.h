@@ -1,19 +1,29 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
 #include "cluster/cluster_service.h"
 #include "cluster/metadata_log/metadata_state.h"
+#include "runtime/cross_core.h"
 #include "runtime/synchronization.h"
 
 namespace widecore::cluster {
+
+struct Publication {
+  MetadataState state;
+  std::set<TableId> blocked_tables;
+  uint64_t address_revision = 0;
+};
 
 // Copies the metadata and the node statuses from core 0 to the ClusterService of every core.
 class CorePublisher {
  public:
   CorePublisher(std::vector<ClusterService*> services_by_core, NodeId local_node_id)
-      : services_by_core_(std::move(services_by_core)), local_node_id_(local_node_id) {}
+      : services_by_core_(std::move(services_by_core)),
+        local_node_id_(local_node_id),
+        cores_(services_by_core_.size()) {}
 
   // These complete when all cores have their arguments. Calls must not overlap.
   Task<> publish_metadata(const MetadataState& state, const std::set<TableId>& blocked_tables);
@@ -21,6 +31,12 @@ class CorePublisher {
   const std::set<TableId>& get_blocked_tables() const {
     return services_by_core_[0]->blocked_tables_;
   }
+  // Call while one of those two waits for a core. Starts to publish `publication`, which must not
+  // be older than their arguments, to the cores that have finished. It omits changes of addresses,
+  // which core 0 may get only after all others.
+  void publish_to_idle_cores(const std::shared_ptr<const Publication>& publication);
+  // From that until the next publish_metadata().
+  bool has_partial_publication() const { return has_partial_publication_; }
   // Until this call, the cores exchange only control messages with other nodes. They must have
   // metadata.
   Task<> admit_peers();
@@ -31,12 +47,28 @@ class CorePublisher {
   Task<> flush_statuses();
 
  private:
+  // What core 0 tracks for each core, so that a frozen one delays no other.
+  struct CoreState {
+    Semaphore metadata_mutex{1};
+    std::weak_ptr<const Publication> partial_publication;
+    std::map<NodeId, NodeStatus> pending_statuses;
+    Semaphore status_mutex{1};
+  };
+
+  bool has_new_addresses(const Topology& topology) const;
   Task<> publish_addresses(const Topology& topology);
+  template <typename Function>
+  Task<> update_core(CoreId core, Function function);
+  template <typename Function>
+  Task<> update_all_cores(Function function);
+  // Runs on the core that receives the arguments.
+  Task<> install_metadata(const MetadataState& state, const std::set<TableId>& blocked_tables);
+  Task<> flush_core_statuses(CoreId core);
 
   std::vector<ClusterService*> services_by_core_;
   NodeId local_node_id_;
-  std::map<NodeId, NodeStatus> pending_statuses_;
-  Semaphore status_mutex_{1};
+  std::deque<CoreState> cores_;
+  bool has_partial_publication_ = false;
 };
 
 }  // namespace widecore::cluster

@@ -13,6 +13,9 @@ constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kFetchRetryDelay = 50ms;
 // Bounds the time for which a save that fails or is slow delays the publication.
 constexpr Duration kMaxPublicationDelay = 100ms;
+// If a core takes this long for a publication, the others get later ones without it.
+constexpr Duration kPartialPublicationDelay = 500ms;
+constexpr Duration kPartialPublicationPeriod = 20ms;
 
 }  // namespace
 
@@ -214,30 +217,54 @@ Task<Result<>> MetadataReplica::save_newest_state() {
 
 Task<> MetadataReplica::run_publication_loop() {
   while (true) {
-    while (published_epoch_ == state_.epoch && published_address_revision_ == address_revision_) {
+    while (published_epoch_ == state_.epoch && published_address_revision_ == address_revision_ &&
+           !publisher_.has_partial_publication()) {
       const std::set<TableId> blocked_tables = pending_changes_.list_blocked_tables(*state_.schema);
       if (blocked_tables == publisher_.get_blocked_tables()) {
         co_await epoch_changed_.wait();
       } else {
-        co_await publisher_.publish_blocked_tables(blocked_tables);
+        co_await await_all_cores(publisher_.publish_blocked_tables(blocked_tables));
       }
     }
-    const MetadataState state = state_;
-    const std::set<TableId> blocked_tables = pending_changes_.list_blocked_tables(*state.schema);
-    const uint64_t address_revision = address_revision_;
-    const MonotonicTime deadline = get_monotonic_time() + kMaxPublicationDelay;
-    while (saved_epoch_ < state.epoch || saved_address_revision_ < address_revision) {
-      if (!co_await epoch_changed_.wait_until(deadline)) break;
-    }
-    if (saved_epoch_ < state.epoch || saved_address_revision_ < address_revision) {
-      record_unsaved_state(UnsavedState::metadata, true);
-    }
-    co_await publisher_.publish_metadata(state, blocked_tables);
+    const std::shared_ptr<const Publication> publication = co_await prepare_publication();
+    const MetadataState& state = publication->state;
+    co_await await_all_cores(publisher_.publish_metadata(state, publication->blocked_tables));
     published_epoch_ = state.epoch;
-    published_address_revision_ = address_revision;
+    published_address_revision_ = publication->address_revision;
     published_schema_ = state.schema;
     notify_listener();
     epoch_changed_.notify_all();
+  }
+}
+
+Task<std::shared_ptr<const Publication>> MetadataReplica::prepare_publication() {
+  const auto publication = std::make_shared<const Publication>(
+      state_, pending_changes_.list_blocked_tables(*state_.schema), address_revision_);
+  const auto is_saved = [&] {
+    return saved_epoch_ >= publication->state.epoch &&
+           saved_address_revision_ >= publication->address_revision;
+  };
+  const MonotonicTime deadline = get_monotonic_time() + kMaxPublicationDelay;
+  while (!is_saved()) {
+    if (!co_await epoch_changed_.wait_until(deadline)) break;
+  }
+  if (!is_saved()) record_unsaved_state(UnsavedState::metadata, true);
+  co_return publication;
+}
+
+// `published_epoch_` is evidence about all cores, so it does not advance meanwhile.
+Task<> MetadataReplica::await_all_cores(Task<> publication) {
+  WaitGroup all_cores;
+  all_cores.spawn(std::move(publication));
+  std::shared_ptr<const Publication> newest;
+  for (Duration delay = kPartialPublicationDelay;
+       !co_await all_cores.wait_until(get_monotonic_time() + delay);
+       delay = kPartialPublicationPeriod) {
+    if (!newest || newest->state.epoch != state_.epoch ||
+        newest->blocked_tables != pending_changes_.list_blocked_tables(*state_.schema)) {
+      newest = co_await prepare_publication();
+    }
+    if (all_cores.get_pending_count() != 0) publisher_.publish_to_idle_cores(newest);
   }
 }
 

@@ -78,6 +78,9 @@ class MetadataReplica {
   Task<> run_save_loop();
   Task<Result<>> save_newest_state();
   Task<> run_publication_loop();
+  Task<std::shared_ptr<const Publication>> prepare_publication();
+  // Runs `publication`. While that waits for a frozen core, the others get the later changes.
+  Task<> await_all_cores(Task<> publication);
   void notify_listener();
   bool is_state_saved() const;
   Task<Result<>> wait_for_epoch(const MetadataEpoch& current_epoch, MetadataEpoch epoch,
