@@ -14,6 +14,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Aliases](design/aliases.md)
 - [Atomic repair of large partitions](design/atomic-partition-copies.md)
 - [Atomic partitions in snapshots and restores](design/atomic-restore.md)
+- [Waits that hold a shared resource](design/bounded-waits.md)
 - [Read repair that is atomic and bounded](design/bounded-read-repair.md)
 - [The cost of a cache miss and of a replica write](design/cache-miss.md)
 - [More partitions in the same row cache](design/cache-density.md)

@@ -6,7 +6,9 @@
 #include "base/checksum.h"
 #include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_controller.h"
+#include "cluster/request_refusal.h"
 #include "model/features.h"
+#include "runtime/bounded_core_call.h"
 
 namespace widecore::cluster {
 namespace {
@@ -15,6 +17,13 @@ namespace {
 template <typename Function>
 auto run_on_controller_core(Function function) {
   return run_in_class(SchedulingClass::system, run_on_core(0, std::move(function)));
+}
+
+// The same for a `function` that owns its data, and that a request may await.
+template <typename Function>
+auto run_unless_controller_is_frozen(Function function) {
+  return run_in_class(SchedulingClass::system,
+                      run_on_core_until(0, kNoDeadline, 0, std::move(function)));
 }
 
 // These nodes may be running, and must not complete requests with the placement that they have.
@@ -34,7 +43,10 @@ std::set<Uuid> list_inactive_hosts(const Topology& topology) {
 }  // namespace
 
 ClusterService::ClusterService(rpc::RpcService& rpc, ClusterOptions options)
-    : rpc_(rpc), clock_gate_(std::make_unique<ClockGate>()) {
+    : rpc_(rpc),
+      clock_gate_(std::make_unique<ClockGate>()),
+      request_refusal_(std::make_unique<RequestRefusal>()) {
+  rpc_.set_ban_listener([this] { request_refusal_->handle_peer_refusal(); });
   rpc_.ban_all_hosts();  // The first metadata tells which nodes are active.
   if (get_core_id() == 0) {
     owned_controller_ = std::make_unique<ClusterController>(rpc, std::move(options));
@@ -65,6 +77,7 @@ void ClusterService::add_liveness_listener(LivenessListener listener) {
 
 Task<Result<>> ClusterService::change_schema(SchemaChange change, SchemaPrecondition precondition,
                                              StatementOrigin origin) {
+  CO_RETURN_IF_ERROR(co_await check_core_responds(0, kNoDeadline));
   co_return co_await run_on_controller_core(
       [&] { return controller_->change_schema(change, precondition, origin); });
 }
@@ -74,7 +87,7 @@ Task<Result<>> ClusterService::change_topology(TopologyChange change) {
 }
 
 Task<Result<>> ClusterService::catch_up_with_log() {
-  return run_on_controller_core(
+  return run_unless_controller_is_frozen(
       [this] { return controller_->get_log_client().catch_up_with_log(); });
 }
 
@@ -83,18 +96,19 @@ Task<Result<>> ClusterService::pass_log_barrier() {
 }
 
 Task<Result<>> ClusterService::catch_up_with_voters() {
-  return run_on_controller_core(
+  return run_unless_controller_is_frozen(
       [this] { return controller_->get_log_client().catch_up_with_voters(); });
 }
 
 Task<Result<>> ClusterService::catch_up_with_any_node(std::vector<NodeId> nodes) {
-  co_return co_await run_on_controller_core(
-      [&] { return controller_->get_log_client().catch_up_with_any_node(nodes); });
+  return run_unless_controller_is_frozen([this, nodes = std::move(nodes)] {
+    return controller_->get_log_client().catch_up_with_any_node(nodes);
+  });
 }
 
 Task<Result<>> ClusterService::fetch_metadata(rpc::Endpoint source, MetadataEpoch epoch,
                                               MonotonicTime deadline) {
-  return run_on_controller_core([this, source, epoch, deadline] {
+  return run_unless_controller_is_frozen([this, source, epoch, deadline] {
     return controller_->fetch_metadata(source, epoch, deadline);
   });
 }

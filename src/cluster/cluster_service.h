@@ -23,6 +23,7 @@ namespace widecore::cluster {
 
 class ClockGate;
 class ClusterController;
+class RequestRefusal;
 class StartProgress;
 
 // The metadata log as the local node sees it.
@@ -39,7 +40,8 @@ using SchemaPrecondition = std::function<Result<>(const Schema& schema)>;
 
 // One core's view of the cluster. The metadata log and the failure detector run on core 0, which
 // sends their results to the other cores. Every function may be called on any core, on that core's
-// instance, unless it says otherwise.
+// instance, unless it says otherwise. Those that need core 0 and return a Result also have the
+// errors of run_on_core_until().
 class ClusterService {
  public:
   ClusterService(rpc::RpcService& rpc, ClusterOptions options);
@@ -58,6 +60,8 @@ class ClusterService {
 
   // Whether this core may assign timestamps. ClockService updates it.
   ClockGate& get_clock_gate() const { return *clock_gate_; }
+  // Whether this core may start requests.
+  RequestRefusal& get_request_refusal() const { return *request_refusal_; }
   rpc::RpcService& get_rpc() const { return rpc_; }
 
   bool has_announced_stop(NodeId id) const { return statuses_[id].has_announced_stop; }
@@ -171,6 +175,7 @@ class ClusterService {
 
   rpc::RpcService& rpc_;
   const std::unique_ptr<ClockGate> clock_gate_;
+  const std::unique_ptr<RequestRefusal> request_refusal_;
   std::unique_ptr<ClusterController> owned_controller_;  // On core 0 only.
   ClusterController* controller_ = nullptr;              // Core 0's; used only there.
   std::shared_ptr<const ClusterMetadata> metadata_;

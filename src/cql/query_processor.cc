@@ -12,7 +12,7 @@
 #include "cql/system/system_tables.h"
 #include "protocol/routing.h"
 #include "replication/coordinator.h"
-#include "runtime/cross_core.h"
+#include "runtime/bounded_core_call.h"
 
 namespace widecore::cql {
 namespace {
@@ -324,6 +324,8 @@ Task<> QueryProcessor::adopt_statement(Bytes id, StatementIdKind id_kind, std::s
 Task<Result<>> QueryProcessor::execute_request(Session& session,
                                                const protocol::PrepareRequest& request,
                                                Response& response, RequestContext /*context*/) {
+  // A core that is silent for longer may answer the first EXECUTE with Unprepared.
+  constexpr Duration kAdoptionTimeout = 200ms;
   begin_response(response, ConsistencyLevel::one);
   CO_RETURN_IF_ERROR(check_login(*services_, session));
   const std::string keyspace = session.keyspace;
@@ -345,9 +347,20 @@ Task<Result<>> QueryProcessor::execute_request(Session& session,
   CO_RETURN_IF_ERROR(validate_prepared_id(session, id));
   CO_RETURN_IF_ERROR(statements_->get_cache().insert_statement(id, statement));
   session.marker_refresh.record_prepare(*statement);
-  co_await run_on_all_cores([&] {
-    return processors_by_core_[get_core_id()]->adopt_statement(id, id_kind, request.text, keyspace);
-  });
+  const auto source = std::make_shared<const std::array<std::string, 3>>(
+      std::array{std::string(id), std::string(request.text), keyspace});
+  const MonotonicTime deadline = get_monotonic_time() + kAdoptionTimeout;
+  WaitGroup adoptions;
+  for (CoreId core = 0; core < get_core_count(); ++core) {
+    adoptions.spawn(run_on_core_until(
+        core, deadline, request.text.size(), [this, source, id_kind]() -> Task<Result<>> {
+          const auto& [source_id, text, source_keyspace] = *source;
+          co_await processors_by_core_[get_core_id()]->adopt_statement(source_id, id_kind, text,
+                                                                       source_keyspace);
+          co_return {};
+        }));
+  }
+  co_await adoptions.wait();
   response.body.clear();
   protocol::append_prepared_result(response.body, describe_plan(*statement->plan, id));
   co_return Result<>();

@@ -11,8 +11,16 @@
 #include "replication/read/read_relay.h"
 #include "replication/replica/read_handler.h"
 #include "replication/request/blocked_requests.h"
+#include "replication/request/owned_request.h"
+#include "runtime/bounded_core_call.h"
 
 namespace widecore::replication {
+namespace {
+
+// Admission would not count the copy of a larger mutation.
+constexpr size_t kMaxCopiedMutationBytes = 256_KiB;
+
+}  // namespace
 
 // The parts of one core, each of which depends only on those before it.
 struct Coordinator::Components {
@@ -49,6 +57,34 @@ struct Coordinator::Components {
                                    RequestOptions request, bool is_replica) {
     co_await cluster.wait_for_epoch(replica_map.get_version(), request.deadline);
     co_return co_await write_on_owning_core(replica_map, mutation, request, is_replica);
+  }
+
+  Task<Result<>> accept_relayed_write(const ReplicaMap& replica_map, const Mutation& mutation,
+                                      const RequestOptions& request, bool is_replica) {
+    if (replica_map.get_version() > cluster.get_metadata()->get_epoch()) [[unlikely]]
+      return write_after_epoch(replica_map, mutation, request, is_replica);
+    return write_on_owning_core(replica_map, mutation, request, is_replica);
+  }
+
+  Task<Result<>> relay_write(CoreId core, const ReplicaMap& replica_map, Mutation mutation,
+                             RequestOptions request, bool is_replica) {
+    Components* const owner = components_by_core[core];
+    if (mutation.partition.size() > kMaxCopiedMutationBytes) [[unlikely]] {
+      CO_RETURN_IF_ERROR(co_await check_core_responds(core, request.deadline));
+      co_return co_await run_on_core(core, [&] {
+        return owner->accept_relayed_write(replica_map, mutation, request, is_replica);
+      });
+    }
+    const auto write =
+        std::make_shared<OwnedRequest>(directory, mutation.key.table_id, replica_map, request);
+    write->bytes = move_to_buffer(std::array{&mutation.key.bytes, &mutation.partition});
+    Result<> status = co_await run_on_core_until(
+        core, request.deadline, write->bytes.size(), [write = write, owner, mutation, is_replica] {
+          return owner->accept_relayed_write(*write->replica_map, mutation, write->options,
+                                             is_replica);
+        });
+    if (request.trace != nullptr && has_call_ended(write)) *request.trace = write->trace;
+    co_return status;
   }
 
   // Returns the result of `start_request()`, which it calls once the table is no longer blocked.
@@ -172,12 +208,7 @@ Task<Result<>> Coordinator::write(const ReplicaMap& replica_map, Mutation mutati
   if (core == components_->core_id) [[likely]] {
     return components_->write_on_owning_core(replica_map, mutation, options, is_replica);
   }
-  return run_on_core(core, [=, owner = components_->components_by_core[core], &replica_map] {
-    if (replica_map.get_version() > owner->cluster.get_metadata()->get_epoch()) [[unlikely]] {
-      return owner->write_after_epoch(replica_map, mutation, options, is_replica);
-    }
-    return owner->write_on_owning_core(replica_map, mutation, options, is_replica);
-  });
+  return components_->relay_write(core, replica_map, mutation, options, is_replica);
 }
 
 Task<Result<>> Coordinator::confirm_definition(PartitionKey key, RequestOptions options) {
@@ -227,6 +258,7 @@ bool Coordinator::supports_read_views() const {
 void Coordinator::close_view(Token token, ReadView& view) {
   if (!view.is_open()) return;
   const CoreId core = components_->directory.get_local_owning_core(token);
+  if (get_core_monitor(core).is_frozen()) return view.snapshot_ids.clear();  // They expire.
   spawn(run_on_core(core, [owner = components_->components_by_core[core], token,
                            snapshot_ids = std::exchange(view.snapshot_ids, {})] {
     owner->view_reader.close_snapshots(token, snapshot_ids);

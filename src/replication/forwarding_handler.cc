@@ -84,6 +84,10 @@ Task<Result<std::shared_ptr<const ReplicaMap>>> ForwardingHandler::find_replica_
 }
 
 Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload, bool is_increment) {
+  if (const cluster::RequestRefusal& refusal = cluster_.get_request_refusal(); refusal.is_active())
+      [[unlikely]] {
+    co_return refusal.describe_refusal();
+  }
   CO_ASSIGN_OR_RETURN(const auto request, deserialize<ForwardedRequest>(payload));
   if (request.consistency > ConsistencyLevel::local_one) {
     co_return make_error(ErrorCode::protocol_error, "unknown consistency level");

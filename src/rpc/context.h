@@ -100,6 +100,7 @@ struct Context {
   AddressConflictListener address_conflict_listener;
   HistoryListener history_listener;
   ContactListener contact_listener;
+  std::function<void()> ban_listener;  // See RpcService::set_ban_listener().
 
   Gauge& connection_count = register_gauge("widecore_rpc_connections", "Internode connections.");
   Counter& sent_frames = register_counter("widecore_rpc_sent_frames_total", "Frames sent.");

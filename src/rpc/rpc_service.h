@@ -98,6 +98,10 @@ class RpcService {
 
   // Exchanges no calls, responses or messages with these nodes, except on the control lane.
   void set_banned_hosts(std::set<Uuid> host_ids);
+  // `listener` runs inline when a peer has refused a call because it bans this node.
+  void set_ban_listener(std::function<void()> listener) {
+    context_.ban_listener = std::move(listener);
+  }
   // Bans every node until set_banned_hosts(). Call it before any peer is used.
   void ban_all_hosts() { context_.bans_all_hosts = true; }
   // New connections with a peer that supports only earlier versions are refused.

@@ -703,11 +703,13 @@ Task<Result<>> Store::clear_data_loss() { return components_.flusher.clear_data_
 
 const std::string& Store::get_directory() const { return components_.options.directory; }
 
-Task<> Store::wait_until_durable(LogSequence sequence) {
+Task<> Store::wait_until_durable(LogSequence sequence, MonotonicTime deadline) {
   if (sequence > std::max(components_.last_undeferred_sequence, get_durable_sequence())) {
     expedite_sync();
   }
-  while (get_durable_sequence() < sequence) co_await components_.log.get_queue_progress().wait();
+  while (get_durable_sequence() < sequence) {
+    if (!co_await components_.log.get_queue_progress().wait_until(deadline)) break;
+  }
 }
 
 LogSequence Store::get_durable_sequence() const {

@@ -183,8 +183,9 @@ class Store {
 
   const std::string& get_directory() const;
   LogSequence get_durable_sequence() const;
-  // Completes when the write that submit_write() numbered `sequence` is durable and visible.
-  Task<> wait_until_durable(LogSequence sequence);
+  // Completes when the write that submit_write() numbered `sequence` is durable and visible, or at
+  // `deadline`.
+  Task<> wait_until_durable(LogSequence sequence, MonotonicTime deadline = kNoDeadline);
   // Reads the durable records from `first_sequence` on: see log/log_cursor.h.
   std::unique_ptr<LogCursor> open_log_cursor(LogSequence first_sequence) const;
   // Keeps the log segments of the records from `first_sequence` on, even after their flush. The

@@ -1,11 +1,11 @@
-"""Open bugs: the thread of one core stops, and that fails requests on healthy cores."""
+"""The thread of one core stops, which must fail no request that does not need it."""
 
 from collections.abc import Callable
 
 import pytest
 
 from faults.injection import freeze_core
-from harness.cluster import ClusterOptions, LocalCluster, wait_for_voters
+from harness.cluster import ClusterOptions, LocalCluster, wait_for_voters, wait_until
 from harness.frames import Frame, Opcode, RawConnection, encode_bytes, make_query_frame
 from harness.known_issues import (
     KnownIssueError,
@@ -49,7 +49,6 @@ def is_answered_without_write_timeout(connection: RawConnection, statement: str)
         raise KnownIssueError("the write gets no response") from error
 
 
-@expect_failure("a multi-partition read awaits the other cores without a deadline")
 def test_query_with_a_key_of_a_frozen_core_ends_at_its_timeout(start_cluster: StartCluster) -> None:
     [node] = start_cluster(ClusterOptions(1, 2, "64M", LONG_TIMEOUTS)).nodes
     create_tables(node, 1, TABLE)
@@ -59,7 +58,6 @@ def test_query_with_a_key_of_a_frozen_core_ends_at_its_timeout(start_cluster: St
         assert_promise(is_answered(connection, make_query_frame(query)), "the query hangs")
 
 
-@expect_failure("PREPARE awaits all cores without a deadline")
 def test_healthy_core_prepares_a_statement(start_cluster: StartCluster) -> None:
     [node] = start_cluster(ClusterOptions(1, 2, "64M", LONG_TIMEOUTS)).nodes
     create_tables(node, 1, TABLE)
@@ -68,7 +66,6 @@ def test_healthy_core_prepares_a_statement(start_cluster: StartCluster) -> None:
         assert_promise(is_answered(connection, frame), "PREPARE hangs")
 
 
-@expect_failure("the publication of a metadata change awaits all cores")
 def test_healthy_core_follows_schema_changes(start_cluster: StartCluster) -> None:
     cluster = start_cluster(ClusterOptions(3, 3, "64M", LONG_TIMEOUTS))
     # A leader that publishes nothing could fail the schema changes themselves.
@@ -88,7 +85,29 @@ def test_healthy_core_follows_schema_changes(start_cluster: StartCluster) -> Non
         )
 
 
-@expect_failure("only core 0 can learn that its node is suspended")
+@expect_failure("a change of addresses awaits all cores")
+def test_healthy_core_follows_schema_changes_after_a_join(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(ClusterOptions(3, 3, "64M", LONG_TIMEOUTS))
+    members = cluster.nodes[0].run_admin_command("status")["nodes"]
+    leaders = [member["address"] for member in members if member["metadata_role"] == "leader"]
+    node, peer = [each for each in cluster.nodes if each.address not in leaders][:2]
+    create_tables(peer, 3, TABLE)
+    query = f"SELECT v FROM ks.t WHERE k = {find_key_of_core(1, 3)} USING TIMEOUT 2s"
+    wait_for_statement(node, query)
+    with (
+        connect_to_core(node, 1) as connection,
+        freeze_core(node, 2),
+        cluster.start_node_in_background(cluster.declare_node()),
+    ):
+        wait_until(lambda: len(peer.run_admin_command("status")["nodes"]) == 4, "the admission")
+        wait_for_statement(peer, "ALTER TABLE ks.t ADD IF NOT EXISTS b int")
+        assert_promise_within(
+            RESPONSE_TIMEOUT_S,
+            lambda: not list_errors(connection, [query.replace("SELECT v", "SELECT b")]),
+            "core 1 cannot read its own key",
+        )
+
+
 def test_writes_beside_a_frozen_first_core_do_not_time_out(start_cluster: StartCluster) -> None:
     cluster = start_cluster(ClusterOptions(5, 2, "64M", LONG_TIMEOUTS))
     observer, node = cluster.nodes[0], cluster.nodes[4]
@@ -106,7 +125,6 @@ def test_writes_beside_a_frozen_first_core_do_not_time_out(start_cluster: StartC
         )
 
 
-@expect_failure("each span of a scan waits for the hedge delay")
 def test_scan_avoids_a_frozen_core(start_cluster: StartCluster) -> None:
     cluster = start_cluster(ClusterOptions(3, 2, "128M", LONG_TIMEOUTS))
     *coordinators, node = cluster.nodes

@@ -34,7 +34,7 @@ Result<> ClockGate::check_local_clock() const {
 }
 
 Task<bool> ClockGate::verify_wall_offset(Duration wall_offset) const {
-  if (wait_for_comparison_) co_await wait_for_comparison_();
+  if (wait_for_comparison_ && !co_await wait_for_comparison_()) co_return false;
   co_return estimate_.status !=
           ClockStatus::unverified&& estimate_.is_current_offset(wall_offset) &&
       estimate_.is_current_offset(measure_wall_offset());
@@ -49,7 +49,7 @@ Result<VerifiedTime> ClockGate::get_verified_time() const {
 }
 
 Task<Result<VerifiedTime>> ClockGate::wait_for_verified_time() const {
-  if (!check_local_clock() && wait_for_comparison_) co_await wait_for_comparison_();
+  if (!check_local_clock() && wait_for_comparison_) std::ignore = co_await wait_for_comparison_();
   co_return get_verified_time();
 }
 

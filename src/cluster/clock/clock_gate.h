@@ -33,7 +33,8 @@ class ClockGate {
 
   ClockEstimate estimate_;
   uint64_t estimate_version_ = 0;
-  std::function<Task<>()> wait_for_comparison_;
+  // It fails if core 0, which compares the clocks, is frozen.
+  std::function<Task<Result<>>()> wait_for_comparison_;
 };
 
 }  // namespace widecore::cluster

@@ -8,7 +8,7 @@
 #include "cluster/clock/clock_messages.h"
 #include "cluster/cluster_service.h"
 #include "rpc/rpc_service.h"
-#include "runtime/cross_core.h"
+#include "runtime/bounded_core_call.h"
 #include "runtime/metrics.h"
 #include "runtime/record_file.h"
 #include "runtime/timer.h"
@@ -129,7 +129,11 @@ Task<> ClockService::start_service() {
   }
   co_await run_on_all_cores([this] {
     cluster_by_core_[get_core_id()]->get_clock_gate().wait_for_comparison_ = [this] {
-      return run_on_core(0, [this] { return wait_for_comparison(); });
+      return run_on_core_until(0, get_monotonic_time() + kComparisonTimeout, 0,
+                               [this]() -> Task<Result<>> {
+                                 co_await wait_for_comparison();
+                                 co_return {};
+                               });
     };
   });
   co_await measure_peers();

@@ -64,21 +64,34 @@ struct CloseSnapshot {
   WIDECORE_FIELDS(id)
 };
 
+// Applies to the requests of earlier releases, which have no timeout.
+inline constexpr uint32_t kDefaultReplicaTimeoutMs = 30'000;
+
+// The result ends after `deadline`, so that a round expires before its replicas report that.
+inline uint32_t compute_replica_timeout_ms(MonotonicTime deadline) {
+  return static_cast<uint32_t>(
+      std::clamp<Duration>(deadline - get_monotonic_time(), Duration::zero(), 24h) / 1ms + 2);
+}
+
 struct ReadRequest {
   ReadCommand command;
   std::optional<uint64_t> expected_digest;
   ReadMode mode = ReadMode::digest;
   NodeId coordinator = 0;
   SenderVersions versions;
-  SnapshotReference snapshot;  // Requires Feature::partition_views.
+  SnapshotReference snapshot;                           // Requires Feature::partition_views.
+  uint32_t sync_timeout_ms = kDefaultReplicaTimeoutMs;  // For ReadMode::after_sync.
 };
 
 inline void append_read_request(ByteBuffer& output, const ReadRequest& request) {
   append_read_command(output, request.command);
   serialize_into(output, std::tie(request.expected_digest, request.mode, request.coordinator));
   append_sender_versions(output, request.versions);
-  if (request.snapshot.id != 0) [[unlikely]]
+  if (request.mode == ReadMode::after_sync) [[unlikely]] {
+    serialize_into(output, std::tie(request.snapshot, request.sync_timeout_ms));
+  } else if (request.snapshot.id != 0) [[unlikely]] {
     serialize_into(output, request.snapshot);
+  }
 }
 
 // The result points into the reader's input. The caller checks reader.has_failed().
@@ -87,20 +100,26 @@ inline ReadRequest read_read_request(ByteReader& reader) {
   auto fields = std::tie(request.expected_digest, request.mode, request.coordinator);
   deserialize_from(reader, fields);
   request.versions = read_sender_versions(reader);
-  if (!reader.is_at_end()) [[unlikely]]
-    deserialize_from(reader, request.snapshot);
+  if (reader.is_at_end()) [[likely]]
+    return request;
+  deserialize_from(reader, request.snapshot);
+  if (!reader.is_at_end()) deserialize_from(reader, request.sync_timeout_ms);
   return request;
 }
 
 struct ScanRequest : ScanCommand {
   SenderVersions versions;
+  // The replica starts no step of the scan later than this after its arrival.
+  uint32_t timeout_ms = kDefaultReplicaTimeoutMs;
 
-  // The versions extend the record of the command.
+  // These fields extend the record of the command.
   auto get_fields() {
-    return std::tuple_cat(ScanCommand::get_fields(), std::tie(versions.placement, versions.schema));
+    return std::tuple_cat(ScanCommand::get_fields(),
+                          std::tie(versions.placement, versions.schema, timeout_ms));
   }
   auto get_fields() const {
-    return std::tuple_cat(ScanCommand::get_fields(), std::tie(versions.placement, versions.schema));
+    return std::tuple_cat(ScanCommand::get_fields(),
+                          std::tie(versions.placement, versions.schema, timeout_ms));
   }
 };
 

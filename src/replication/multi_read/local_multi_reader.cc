@@ -2,8 +2,11 @@
 
 #include <absl/container/fixed_array.h>
 
+#include <numeric>
+
 #include "replication/read/reconciliation.h"
-#include "runtime/cross_core.h"
+#include "replication/request/owned_request.h"
+#include "runtime/bounded_core_call.h"
 
 namespace widecore::replication {
 namespace {
@@ -53,6 +56,31 @@ class KeyRecord final : public BatchedRead {
   RequestTrace trace_;
 };
 
+// The keys of a MultiRead that one other core owns.
+struct OwnedMultiRead : OwnedRequest {
+  OwnedMultiRead(ReplicaDirectory& directory, const MultiRead& whole,
+                 std::span<const uint32_t> whole_indexes)
+      : OwnedRequest(directory, whole.command.key.table_id, *whole.replica_map, whole.options),
+        read{.replica_map = replica_map.get(),
+             .command = whole.command,
+             .options = options,
+             .expected_result_bytes = whole.expected_result_bytes,
+             .retains_first_result = whole.retains_first_result && whole_indexes.front() == 0},
+        indexes(whole_indexes.size()) {
+    std::iota(indexes.begin(), indexes.end(), 0);
+    read.command.key.bytes = {};
+    read.keys.reserve(indexes.size());
+    absl::InlinedVector<Bytes*, 32> views{&read.command.slice.ranges};
+    for (const uint32_t index : whole_indexes) {
+      views.push_back(&read.keys.emplace_back(whole.keys[index].key, whole.keys[index].token).key);
+    }
+    bytes = move_to_buffer({views.data(), views.size()});
+  }
+
+  MultiRead read;
+  absl::InlinedVector<uint32_t, 16> indexes;
+};
+
 }  // namespace
 
 Task<> LocalMultiReader::read_keys(MultiRead& read, std::span<const uint32_t> indexes) {
@@ -77,13 +105,32 @@ Task<> LocalMultiReader::read_on_owning_cores(MultiRead& read, KeyIndexes indexe
   for (CoreId core = 0; core < indexes_by_core.size(); ++core) {
     const KeyIndexes& core_indexes = indexes_by_core[core];
     if (core_indexes.empty()) continue;
-    LocalMultiReader& owner = *readers_by_core_[core];
-    pending.spawn(&owner == this ? read_keys(read, core_indexes)
-                                 : run_on_core(core, [&owner, &read, &core_indexes] {
-                                     return owner.read_keys(read, core_indexes);
-                                   }));
+    pending.spawn(readers_by_core_[core] == this ? read_keys(read, core_indexes)
+                                                 : relay_keys(core, read, core_indexes));
   }
   co_await pending.wait();
+}
+
+Task<> LocalMultiReader::relay_keys(CoreId core, MultiRead& read,
+                                    std::span<const uint32_t> indexes) {
+  const auto part = std::make_shared<OwnedMultiRead>(directory_, read, indexes);
+  Result<> status = co_await run_on_core_until(
+      core, read.options.deadline, part->bytes.size() + indexes.size() * sizeof(KeyRead),
+      [part = part, &owner = *readers_by_core_[core]]() -> Task<Result<>> {
+        co_await owner.read_keys(part->read, {part->indexes.data(), part->indexes.size()});
+        co_return {};
+      });
+  if (!status) [[unlikely]] {
+    status.error().outcome = WriteOutcome::not_applied;
+    for (const uint32_t index : indexes) read.store_result(index, std::unexpected(status.error()));
+    co_return;
+  }
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    KeyRead& key_read = read.keys[indexes[position]];
+    const Bytes key = key_read.key;
+    key_read = std::move(part->read.keys[position]);
+    key_read.key = key;
+  }
 }
 
 }  // namespace widecore::replication

@@ -18,7 +18,7 @@ class LocalMultiReader {
   // Coordinator::start_read() of this core.
   using StartFunction = std::function<std::optional<Task<Result<ReadResult>>>(BatchedRead&)>;
 
-  LocalMultiReader(const ReplicaDirectory& directory, StartFunction start_read)
+  LocalMultiReader(ReplicaDirectory& directory, StartFunction start_read)
       : directory_(directory), start_read_(std::move(start_read)) {}
 
   void connect_cores(std::vector<LocalMultiReader*> readers_by_core) {
@@ -33,7 +33,9 @@ class LocalMultiReader {
   Task<> read_keys(MultiRead& read, std::span<const uint32_t> indexes);
 
  private:
-  const ReplicaDirectory& directory_;
+  Task<> relay_keys(CoreId core, MultiRead& read, std::span<const uint32_t> indexes);
+
+  ReplicaDirectory& directory_;
   StartFunction start_read_;
   std::vector<LocalMultiReader*> readers_by_core_;
 };

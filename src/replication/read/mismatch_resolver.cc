@@ -180,6 +180,7 @@ Task<Result<MismatchResolver::ReplicaResults>> MismatchResolver::repeat_read(
 
 Task<Result<MismatchResolver::ReplicaResults>> MismatchResolver::read_replicas(
     const ReplicaPlan& plan, ReadRequest request, RequestKind kind) {
+  request.sync_timeout_ms = compute_replica_timeout_ms(options_.deadline);
   ReadResult local_result;
   PartitionRound round(
       repairer_.read_rounds_, repairer_.local_replica_, plan,

@@ -7,6 +7,8 @@ namespace widecore::replication {
 namespace {
 
 constexpr size_t kMaxConcurrentPartitionReads = 32;
+// Ten times the hedge delay, which each return to a frozen node costs.
+constexpr Duration kAvoidanceDuration = 2s;
 
 // Returns the last token, at most `last_token`, up to which the replicas are those of
 // `first_token`.
@@ -22,20 +24,23 @@ Token find_span_end(const ReplicaMap& replica_map, Token first_token, Token last
 
 class SpanRequest final : public ReadRound::Request {
  public:
-  SpanRequest(LocalReplica& local_replica, const ScanRequest& request)
-      : local_replica_(local_replica), request_(request) {}
+  SpanRequest(LocalReplica& local_replica, const ScanRequest& request, MonotonicTime deadline)
+      : local_replica_(local_replica), request_(request), deadline_(deadline) {}
 
   void append_request(ByteBuffer& output, const PlannedReplica& /*receiver*/) override {
+    request_.timeout_ms = compute_replica_timeout_ms(deadline_);
     serialize_into(output, request_);
   }
   void call_local_replica(ReadRound::LocalCall call) override {
+    request_.timeout_ms = compute_replica_timeout_ms(deadline_);
     call.start_task(local_replica_.scan_partitions(request_), local_result_);
   }
   ScanResult take_local_result() { return std::move(local_result_); }
 
  private:
   LocalReplica& local_replica_;
-  const ScanRequest request_;
+  ScanRequest request_;
+  const MonotonicTime deadline_;
   ScanResult local_result_;
 };
 
@@ -86,11 +91,23 @@ class ScanCoordinator::RangeScan {
     CO_RETURN_IF_ERROR(coordinator_.planner_.plan_request(
         replica_map_, {command_.table_id, span_command.first_token}, options_, Operation::scan,
         plan));
-    SpanRequest request(coordinator_.local_replica_, {span_command, plan.versions});
+    auto& avoidance_end_times = coordinator_.avoidance_end_times_;
+    std::erase_if(avoidance_end_times,
+                  [](const auto& entry) { return entry.second <= get_cached_time(); });
+    for (PlannedReplica& target : plan.replicas) {
+      target.was_slow_in_scan = avoidance_end_times.contains(target.node);
+    }
+    SpanRequest request(coordinator_.local_replica_, {span_command, plan.versions},
+                        options_.deadline);
     ReadRound round = coordinator_.rounds_.create_round(
         plan, {.verb = kScanVerb, .kind = RequestKind::scan, .deadline = options_.deadline},
         request);
-    if (!co_await round) co_return round.report_failure();
+    const bool is_complete = co_await round;
+    for (size_t index = 0; index < plan.replicas.size(); ++index) {
+      if (!round.has_replica_delayed_round(index)) continue;
+      avoidance_end_times[plan.replicas[index].node] = get_cached_time() + kAvoidanceDuration;
+    }
+    if (!is_complete) co_return round.report_failure();
     std::vector<ScanResult> answers;
     for (size_t index = 0; index < plan.replicas.size(); ++index) {
       const ByteBuffer* answer = round.find_answer(index);

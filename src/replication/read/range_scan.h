@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "replication/read/read_coalescer.h"
 #include "replication/replica/local_replica.h"
 #include "replication/request/read_round.h"
@@ -30,6 +32,8 @@ class ScanCoordinator {
   RequestPlanner& planner_;
   ReadRoundFactory& rounds_;
   ReadCoalescer::Reader& partition_reader_;
+  // A span needs all cores of a replica, so a whole node is avoided.
+  std::map<NodeId, MonotonicTime> avoidance_end_times_;
 };
 
 }  // namespace widecore::replication

@@ -1,6 +1,30 @@
 #include "replication/read/read_relay.h"
 
+#include "replication/read/reconciliation.h"
+#include "replication/request/owned_request.h"
+#include "runtime/bounded_core_call.h"
+
 namespace widecore::replication {
+namespace {
+
+struct OwnedRead : OwnedRequest {
+  OwnedRead(ReplicaDirectory& directory, const ReplicaMap& caller_map,
+            const ReadCommand& caller_command, const RequestOptions& caller_options)
+      : OwnedRequest(directory, caller_command.key.table_id, caller_map, caller_options),
+        command(caller_command) {
+    bytes = move_to_buffer(std::array{&command.key.bytes, &command.slice.ranges});
+    if (options.view == nullptr) return;
+    options.view = &view.emplace(*options.view);
+    if (view->expected_result == nullptr) return;
+    view->expected_result = &(expected_result = copy_result(*view->expected_result));
+  }
+
+  ReadCommand command;
+  std::optional<ReadView> view;
+  ReadResult expected_result;
+};
+
+}  // namespace
 
 Task<Result<ReadResult>> ReadRelay::execute_read(const ReplicaMap& replica_map,
                                                  const ReadCommand& command,
@@ -33,10 +57,24 @@ Task<Result<ReadResult>> ReadRelay::relay_read(CoreId core, const ReplicaMap& re
                          relayed.unfinished_count, core);
   }
   ++relayed.unfinished_count;
-  Result<ReadResult> result = co_await run_on_core(core, [&, &owner = *relays_by_core_[core]] {
-    return owner.execute_owned_read(replica_map, command, options, is_replica);
-  });
+  const auto read = std::make_shared<OwnedRead>(directory_, replica_map, command, options);
+  Result<ReadResult> result = co_await run_on_core_until(
+      core, options.deadline, read->bytes.size() + read->expected_result.partition.size(),
+      [read = read, is_replica, &owner = *relays_by_core_[core]] {
+        return owner.execute_owned_read(*read->replica_map, read->command, read->options,
+                                        is_replica);
+      });
   --relayed.unfinished_count;
+  if (!has_call_ended(read)) [[unlikely]] {
+    result.error().outcome = WriteOutcome::not_applied;
+    co_return result;
+  }
+  if (options.trace != nullptr) *options.trace = read->trace;
+  if (read->view) {
+    if (read->view->expected_result != nullptr)
+      read->view->expected_result = options.view->expected_result;
+    *options.view = std::move(*read->view);
+  }
   co_return result;
 }
 

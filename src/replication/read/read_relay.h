@@ -24,7 +24,8 @@ class ReadRelay final : public ReadCoalescer::Reader {
     relays_by_core_ = std::move(relays_by_core);
   }
 
-  // Errors: overloaded: too many reads wait for the owning core. Those of that core.
+  // Errors: overloaded: too many reads wait for the owning core. Those of that core, and of
+  // run_on_core_until().
   Task<Result<ReadResult>> execute_read(const ReplicaMap& replica_map, const ReadCommand& command,
                                         RequestOptions options) override;
 

@@ -1,6 +1,7 @@
 #include "replication/replica/local_replica.h"
 
 #include "model/partition_format.h"
+#include "replication/messages/owned_bytes.h"
 #include "replication/replica/node_scan.h"
 
 namespace widecore::replication {
@@ -11,15 +12,8 @@ Task<Result<T>> refuse_request() {
   co_return make_error(ErrorCode::overloaded, "too many reads are waiting for the replica's disk");
 }
 
-// Returns a copy of the two, and makes them point into it.
-ByteBuffer move_to_buffer(Bytes& key, Bytes& ranges) {
-  ByteBuffer buffer;
-  buffer.reserve(key.size() + ranges.size());
-  buffer.append(key);
-  buffer.append(ranges);
-  ranges = buffer.view().substr(key.size());
-  key = buffer.view().substr(0, key.size());
-  return buffer;
+std::unexpected<Error> describe_expired_scan() {
+  return make_error(ErrorCode::timeout, "the scan has expired in the replica's queue");
 }
 
 }  // namespace
@@ -108,19 +102,23 @@ void LocalReplica::on_write_durable(uint64_t /*tag*/, const storage::LogRecord& 
 Task<Result<ReadResult>> LocalReplica::read_partition(const ReadRequest& request,
                                                       MissQueue::Origin origin) {
   score_.check_disk();
-  Semaphore::Permit permit = uncached_request_slots_.try_acquire();
+  Semaphore::Permit permit =
+      (request.mode == ReadMode::after_sync ? after_sync_read_slots_ : uncached_request_slots_)
+          .try_acquire();
   if (!permit) return refuse_request<ReadResult>();
   ReadRequest copy = request;
-  ByteBuffer bytes = move_to_buffer(copy.command.key.bytes, copy.command.slice.ranges);
+  ByteBuffer bytes =
+      move_to_buffer(std::array{&copy.command.key.bytes, &copy.command.slice.ranges});
   return execute_read(copy, origin, std::move(bytes), std::move(permit));
 }
 
 Task<Result<ScanResult>> LocalReplica::scan_partitions(const ScanRequest& request) {
-  Semaphore::Permit permit = uncached_request_slots_.try_acquire();
+  Semaphore::Permit permit = unfinished_scan_slots_.try_acquire();
   if (!permit) return refuse_request<ScanResult>();
   ScanRequest copy = request;
-  ByteBuffer bytes = move_to_buffer(copy.after_key, copy.slice.ranges);
-  return execute_scan(copy, std::move(bytes), std::move(permit));
+  ByteBuffer bytes = move_to_buffer(std::array{&copy.after_key, &copy.slice.ranges});
+  return execute_scan(copy, get_monotonic_time() + request.timeout_ms * 1ms, std::move(bytes),
+                      std::move(permit));
 }
 
 Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request, MissQueue::Origin origin,
@@ -128,8 +126,16 @@ Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request, MissQue
                                                     Semaphore::Permit /*permit*/) {
   ReadResult result;
   const PartitionKey& key = request.command.key;
-  if (request.mode == ReadMode::after_sync)
-    co_await store_.wait_until_durable(deliveries_.get_last_write(key));
+  if (request.mode == ReadMode::after_sync) [[unlikely]] {
+    const LogSequence sequence = deliveries_.get_last_write(key);
+    co_await store_.wait_until_durable(sequence,
+                                       get_monotonic_time() + request.sync_timeout_ms * 1ms);
+    if (!is_synced(sequence)) {
+      co_return make_error(ErrorCode::timeout,
+                           "the replica has not synced the partition's writes within {} ms",
+                           request.sync_timeout_ms);
+    }
+  }
   const auto check_key = [&] {
     return check_readable(key.table_id, key.token, key.token, request.versions);
   };
@@ -158,7 +164,7 @@ Task<Result<ReadResult>> LocalReplica::execute_read(ReadRequest request, MissQue
   co_return result;
 }
 
-Task<Result<ScanResult>> LocalReplica::execute_scan(ScanRequest request,
+Task<Result<ScanResult>> LocalReplica::execute_scan(ScanRequest request, MonotonicTime deadline,
                                                     ByteBuffer /*request_bytes*/,
                                                     Semaphore::Permit /*permit*/) {
   if (request.row_limit == 0 || request.slice.row_limit == 0) {
@@ -166,14 +172,16 @@ Task<Result<ScanResult>> LocalReplica::execute_scan(ScanRequest request,
   }
   if (replicas_by_core_.empty()) co_return make_error(ErrorCode::not_ready, "the node is starting");
   if (gate_.is_behind(request.versions)) co_await gate_.wait_for_sender(request.versions);
-  const Semaphore::Permit scan_slot = co_await scan_slots_.acquire();
+  const Semaphore::Permit scan_slot = co_await scan_slots_.acquire(1, deadline);
+  if (!scan_slot) co_return describe_expired_scan();
 
   co_return co_await scan_node(store_, request, [&](const ScanCommand& step) {
-    return replicas_by_core_[get_core_id()]->scan_store({step, request.versions});
+    return replicas_by_core_[get_core_id()]->scan_store({step, request.versions}, deadline);
   });
 }
 
-Task<Result<ScanResult>> LocalReplica::scan_store(ScanRequest request) {
+Task<Result<ScanResult>> LocalReplica::scan_store(ScanRequest request, MonotonicTime deadline) {
+  if (get_monotonic_time() >= deadline) co_return describe_expired_scan();
   const auto check_range = [&] {
     return check_readable(request.table_id, request.first_token, request.last_token,
                           request.versions);

@@ -58,6 +58,7 @@ class LocalReplica final : private storage::WriteListener {
                           const SenderVersions& versions) const;
   // These copy the bytes that `request` points to, so the task may outlive them.
   // Errors: those of check_readable() and of the store. overloaded: too many are in progress.
+  //         timeout: that of `request` has expired.
   Task<Result<ReadResult>> read_partition(const ReadRequest& request,
                                           MissQueue::Origin origin = MissQueue::Origin::local);
   Task<Result<ScanResult>> scan_partitions(const ScanRequest& request);
@@ -97,6 +98,7 @@ class LocalReplica final : private storage::WriteListener {
   }
 
  private:
+  // Of each kind, so that the requests of one cannot take the slots of another.
   static constexpr size_t kMaxUncachedRequestCount = 4096;
   static constexpr size_t kMaxConcurrentScanCount = 4;
 
@@ -110,9 +112,9 @@ class LocalReplica final : private storage::WriteListener {
   // `request` points into `request_bytes`.
   Task<Result<ReadResult>> execute_read(ReadRequest request, MissQueue::Origin origin,
                                         ByteBuffer request_bytes, Semaphore::Permit permit);
-  Task<Result<ScanResult>> execute_scan(ScanRequest request, ByteBuffer request_bytes,
-                                        Semaphore::Permit permit);
-  Task<Result<ScanResult>> scan_store(ScanRequest request);
+  Task<Result<ScanResult>> execute_scan(ScanRequest request, MonotonicTime deadline,
+                                        ByteBuffer request_bytes, Semaphore::Permit permit);
+  Task<Result<ScanResult>> scan_store(ScanRequest request, MonotonicTime deadline);
 
   storage::Store& store_;
   ReplicaDirectory& directory_;
@@ -134,6 +136,8 @@ class LocalReplica final : private storage::WriteListener {
   LookupLoadMonitor lookup_load_{metrics_};
   SnapshotRegistry snapshots_{store_};
   Semaphore uncached_request_slots_{kMaxUncachedRequestCount};
+  Semaphore after_sync_read_slots_{kMaxUncachedRequestCount};
+  Semaphore unfinished_scan_slots_{kMaxUncachedRequestCount};
   Semaphore scan_slots_{kMaxConcurrentScanCount};
 };
 

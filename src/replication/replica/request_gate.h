@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/request_refusal.h"
 #include "replication/routing/replica_directory.h"
 #include "runtime/metrics.h"
 
@@ -46,6 +47,7 @@ class RequestGate {
   // Call with each error of a replica. It fetches the metadata of one that refused this core's.
   void follow_refusal(const Replica& replica, const Error& error) {
     if (error.code == ErrorCode::stale_metadata && !replica.is_local()) {
+      cluster_.get_request_refusal().handle_peer_refusal();
       fetch_metadata(*replica.get_remote_endpoint());
     }
   }

@@ -56,6 +56,15 @@ bool ReadRound::await_ready() {
   return is_finished_;
 }
 
+bool ReadRound::has_replica_delayed_round(size_t replica_index) const {
+  const Attempt& attempt = attempts_[replica_index];
+  const auto is_answered_hedge = [&](const Attempt& other) {
+    return other.state == State::answered && other.start_time > attempt.start_time;
+  };
+  return attempt.state == State::in_flight && (start_time_ + duration_ >= settings_.deadline ||
+                                               std::ranges::any_of(attempts_, is_answered_hedge));
+}
+
 std::unexpected<Error> ReadRound::report_failure() const {
   return factory_.metrics_.report_failure(describe_failure());
 }

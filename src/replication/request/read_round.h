@@ -87,6 +87,9 @@ class ReadRound {
     return attempts_[replica_index].state == State::failed;
   }
 
+  // Whether the finished round has awaited the replica until a hedge answered, or its deadline.
+  bool has_replica_delayed_round(size_t replica_index) const;
+
   // Requires a round that succeeded.
   Bytes get_first_answer() const {
     return std::ranges::find(attempts_, State::answered, &Attempt::state)->response;

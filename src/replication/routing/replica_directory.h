@@ -66,6 +66,8 @@ struct PlannedReplica {
   // Reads use the preferred replicas unless others are clearly faster. They are this node and those
   // with the next node ids, which spreads the load evenly and sends checks one way on each link.
   bool is_preferred = false;
+  // Set by ScanCoordinator for a node that has delayed a recent span.
+  bool was_slow_in_scan = false;
 };
 
 // The replicas of one token, this node first, and what a consistency level requires of them.

@@ -32,6 +32,7 @@ constexpr Duration kExpeditedRoundInterval = 2ms;
 // Penalties in the choice of replicas.
 constexpr Duration kNonPreferredPenalty = 100us;
 constexpr Duration kBehindPenalty = 5ms;
+constexpr Duration kSlowScanPenalty = 30ms;
 // Above every latency estimate of a replica that answers.
 constexpr Duration kFarBehindPenalty = 40ms;
 constexpr Duration kRemoteDatacenterPenalty = 50ms;
@@ -84,6 +85,7 @@ Duration ReplicaSelector::estimate_cost(const PlannedReplica& target, MonotonicT
   }
   if (!target.is_preferred) cost = 2 * cost + kNonPreferredPenalty;
   if (target.is_behind) cost += kBehindPenalty;
+  if (target.was_slow_in_scan) cost += kSlowScanPenalty;
   if (target.is_far_behind) cost += kFarBehindPenalty;
   if (!target.is_in_local_datacenter) cost += kRemoteDatacenterPenalty;
   if (!target.is_live || (!replica.is_local() && replica.peer->has_failed_to_connect())) {

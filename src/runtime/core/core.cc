@@ -31,7 +31,10 @@ constexpr size_t kFirstBackgroundIndex = std::to_underlying(SchedulingClass::flu
 }  // namespace
 
 Core::Core(Backend& backend, const CoreIdentity& identity)
-    : input_budget(identity.memory_budget_bytes), backend_(backend), identity_(identity) {}
+    : input_budget(identity.memory_budget_bytes),
+      core_monitors(identity.core_count),
+      backend_(backend),
+      identity_(identity) {}
 
 void Core::schedule_task(ReadyTask task) {
   if (this != current_core) [[unlikely]]

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/assert.h"
+#include "runtime/bounded_core_call.h"
 #include "runtime/core/backend.h"
 #include "runtime/core/metric_registry.h"
 #include "runtime/core/socket_stream.h"
@@ -98,6 +99,7 @@ class Core {
   Random random{0};
   Event termination_signal;
   std::shared_ptr<PositionFile> position_file;
+  std::vector<CoreMonitor> core_monitors;  // By core id.
 
  private:
   struct ClassQueue {

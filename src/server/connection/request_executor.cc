@@ -1,6 +1,7 @@
 #include "server/connection/request_executor.h"
 
 #include "cluster/cluster_service.h"
+#include "cluster/request_refusal.h"
 #include "cql/access/authorization.h"
 #include "cql/query_processor.h"
 #include "protocol/request.h"
@@ -200,6 +201,10 @@ Result<> RequestExecutor::start_request(std::unique_ptr<RequestState>& state) {
       (services_.refusal_scope == RefusalScope::all_clients || does_client_retry_refusals()))
       [[unlikely]] {
     return make_error(ErrorCode::not_ready, "the node is draining; send requests to another node");
+  }
+  if (const cluster::RequestRefusal& refusal = services_.cluster.get_request_refusal();
+      refusal.is_active()) [[unlikely]] {
+    return refusal.describe_refusal();
   }
   QueuedRequest& request = *state->request;
   state->size_estimate = services_.classifier.get_size_estimate(request);
