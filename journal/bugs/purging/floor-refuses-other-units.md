@@ -12,10 +12,12 @@ A floor that rises less is always safe: it only keeps tombstones.
 
 The first version took the coarsest unit among the buckets with a later purge time. A further model showed that one row with `USING TIMESTAMP 1` and a TTL of a year then stopped all purging for that year.
 
+The second version counted a whole bucket under the unit of its highest timestamp. A third model showed that one stray timestamp then outweighed 5,000 others. Each unit now has its own buckets, which needs no new format.
+
 Rejected on paper: to raise no floor outside microseconds keeps the keys of such tables for ever. To keep the floor below the lowest live timestamp lets one row without a TTL stop all purging.
 
 **Cost.** Tombstones with timestamps in seconds or milliseconds now wait for `max_write_age_seconds` like the others. Those with version numbers from about 1.8 billion to 100 billion look like future seconds, and stay.
 
-**What remains.** A stray timestamp still raises the floor if its bucket has most of the table's deletions and expiring values on its core, and version numbers above 10^9 can look like past times.
+**What remains.** A stray timestamp still raises the floor if its unit has most of the table's deletions and expiring values on its core, and version numbers above 10^9 can look like past times.
 
 **Tests.** `TimestampFloorTest.WriteAgeAppliesToTimestampsInMilliseconds`, `StrayTimestampTest`.

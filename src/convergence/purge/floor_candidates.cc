@@ -4,12 +4,10 @@
 
 namespace widecore::convergence {
 
-// The boundaries are the year 5138 in the coarser unit, and 1973 in the finer one.
 size_t FloorCandidates::get_unit_index(Timestamp timestamp) {
   // PurgeStatisticsBuilder marks the expiring cells with version numbers in this way.
   if (timestamp == storage::kMaxTimestamp) return 0;
-  if (timestamp < 100'000'000'000) return 1;
-  return timestamp < 100'000'000'000'000 ? 2 : 3;
+  return 1 + storage::get_time_unit_index(timestamp);
 }
 
 void FloorCandidates::record_units(const storage::PurgeStatistics& statistics) {

@@ -73,7 +73,7 @@ void PurgeStatisticsBuilder::add_to_buckets(const DataItem& item) {
   if (!item.is_tombstone && item.timestamp < kMinClockTimestamp) {
     return add_to_bucket(versioned_buckets_[index], item.size - item.value_size);
   }
-  TombstoneBucket& bucket = tombstone_buckets_[index];
+  TombstoneBucket& bucket = tombstone_buckets_[index][get_time_unit_index(item.timestamp)];
   add_to_bucket(bucket, item.size - item.value_size);
   bucket.max_timestamp = std::max(bucket.max_timestamp, item.timestamp);
 }
@@ -94,7 +94,8 @@ PurgeStatistics PurgeStatisticsBuilder::build_statistics(bool has_tombstone_buck
     // No floor rises to kMaxTimestamp.
     const TombstoneBucket versioned{versioned_buckets_[index].max_time,
                                     versioned_buckets_[index].size, kMaxTimestamp};
-    for (const TombstoneBucket& tombstones : {tombstone_buckets_[index], versioned}) {
+    const auto& [seconds, milliseconds, microseconds] = tombstone_buckets_[index];
+    for (const TombstoneBucket& tombstones : {seconds, milliseconds, microseconds, versioned}) {
       if (!has_tombstone_buckets) {
         bucket = {std::max(bucket.max_time, tombstones.max_time), bucket.size + tombstones.size};
       } else if (tombstones.size != 0) {

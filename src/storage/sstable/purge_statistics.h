@@ -21,6 +21,15 @@ struct TombstoneBucket {
   Timestamp max_timestamp = kMissingTimestamp;
 };
 
+// Timestamps may be Unix times in seconds, milliseconds or microseconds, which have the indexes 0
+// to
+// 2. The boundaries are the year 5138 in the coarser unit, and 1973 in the finer one.
+inline constexpr size_t kTimeUnitCount = 3;
+inline size_t get_time_unit_index(Timestamp timestamp) {
+  if (timestamp < 100'000'000'000) return 0;
+  return timestamp < 100'000'000'000'000 ? 1 : 2;
+}
+
 struct ColumnSize {
   uint64_t column_id = 0;
   uint64_t size = 0;
@@ -75,7 +84,9 @@ class PurgeStatisticsBuilder {
   std::array<PurgeBucket, 2 * kBucketsPerDirection> buckets_{};
   std::array<PurgeBucket, 2 * kBucketsPerDirection> value_buckets_{};
   std::array<PurgeBucket, 2 * kBucketsPerDirection> versioned_buckets_{};
-  std::array<TombstoneBucket, 2 * kBucketsPerDirection> tombstone_buckets_{};
+  // A bucket has one unit, or a stray timestamp would make all its bytes count for a finer one.
+  std::array<std::array<TombstoneBucket, kTimeUnitCount>, 2 * kBucketsPerDirection>
+      tombstone_buckets_{};
 };
 
 }  // namespace widecore::storage

@@ -162,6 +162,18 @@ TEST_P(StrayTimestampTest, DoesNotRefuseTheTimestampsThatFollowedIt) {
   EXPECT_THAT(select_values("b"), ElementsAre("value"));
 }
 
+TEST_P(StrayTimestampTest, DoesNotCountForTheDeletionsOfTheSameSecond) {
+  write_to_all("DELETE FROM t WHERE k = 'a' AND c = 0");
+  for (int row = 1; row <= 20; ++row) {
+    write_to_all(fmt::format("DELETE FROM t USING TIMESTAMP {} WHERE k = 'a' AND c = {}",
+                             get_time() / GetParam(), row));
+  }
+  simulation.run_for(3s);
+  try_purge();
+  write_to_all(format_insert("b", get_time() / GetParam() + 1));
+  EXPECT_THAT(select_values("b"), ElementsAre("value"));
+}
+
 TEST_P(StrayTimestampTest, InACoarserUnitDoesNotStopPurging) {
   insert_lasting_row(0, get_time() / GetParam());
   for (int row = 1; row <= 20; ++row) {
