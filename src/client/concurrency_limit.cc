@@ -31,6 +31,10 @@ constexpr Duration kMinRestartDelay = 1s;
 constexpr Duration kMaxRestartDelay = 30s;
 constexpr Duration kMaxRepetitionInterval = 5s;
 
+// After both of these without a result or an admission, one request may exceed the limit.
+constexpr int kStallLatencyFactor = 4;
+constexpr Duration kMinStallDuration = 200ms;
+
 constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kProbeDuration = 60ms;
 constexpr int kPeriodLatencyFactor = 3;
@@ -55,7 +59,8 @@ void ConcurrencyLimit::start(Duration target_latency, double results_per_second,
                  .limit = limit,
                  .update_time = now,
                  .late_start_time = now,
-                 .end_time = end_time};
+                 .end_time = end_time,
+                 .progress_time = now};
   schedule_period_end(now);
 }
 
@@ -110,7 +115,16 @@ std::optional<MonotonicTime> ConcurrencyLimit::check_admission(size_t in_flight_
     state_.reset();
     return std::nullopt;
   }
-  if (static_cast<double>(in_flight_count) + get_random().draw_fraction() < state_->limit) {
+  const bool is_within_limit =
+      static_cast<double>(in_flight_count) + get_random().draw_fraction() < state_->limit;
+  // Requests to a silent server never end, and without results nothing would change the limit.
+  const bool is_stalled =
+      in_flight_count > 0 &&
+      now - state_->progress_time >=
+          std::max(kStallLatencyFactor * state_->target_latency, kMinStallDuration);
+  if (is_within_limit || is_stalled) {
+    state_->progress_time = now;
+    state_->trial_time = is_within_limit ? std::nullopt : std::optional(now);
     ++period.admission_count;
     return std::nullopt;
   }
@@ -127,8 +141,13 @@ std::optional<MonotonicTime> ConcurrencyLimit::check_admission(size_t in_flight_
 }
 
 void ConcurrencyLimit::record_result(MonotonicTime send_time, MonotonicTime now) {
-  if (!state_ || send_time < state_->update_time) [[likely]]
+  if (!state_) [[likely]]
     return;
+  state_->progress_time = now;
+  const std::optional<MonotonicTime> trial_time = std::exchange(state_->trial_time, std::nullopt);
+  if (trial_time && send_time >= *trial_time && now - send_time <= state_->target_latency)
+    return state_.reset();
+  if (send_time < state_->update_time) return;
   state_->sample.add_latency(now - send_time);
   if (state_->sample.is_complete(now - state_->update_time, kMinUpdateInterval,
                                  kMaxUpdateInterval + state_->target_latency)) {

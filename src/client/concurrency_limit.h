@@ -30,8 +30,8 @@ class LatencySample {
 
 // Limits one session's requests in flight to an overloaded core or node, so that their latency
 // stays at a target. It admits everything until start(), and stops by itself when the demand fits,
-// when the demand has bounded concurrency, or when fewer requests are no faster.
-// See journal/design/client-limit.md.
+// when the demand has bounded concurrency, when fewer requests are no faster, or when those in
+// flight wait for a silent server and not in a queue. See journal/design/client-limit.md.
 class ConcurrencyLimit {
  public:
   // `results_per_second` is what the session got under overload. It never raises an active limit,
@@ -78,6 +78,10 @@ class ConcurrencyLimit {
     MonotonicTime late_start_time;
     int late_update_count = 0;
     MonotonicTime end_time;
+    // Of the last result or admission.
+    MonotonicTime progress_time;
+    // Set if that was the admission of a request above the limit.
+    std::optional<MonotonicTime> trial_time{};
     Period period{};
     MonotonicTime expiry_time{};  // Before `end_time` if the session is idle.
   };

@@ -157,9 +157,9 @@ bool Connection::start_request(PendingRequest& request, std::optional<RequestCla
   // The cached time omits the application's computation in the calling task.
   const MonotonicTime now = get_monotonic_time();
   if (latency != nullptr) latency->record_request(now);
-  if (request.kind_) score_->get_throttle().record_request(*request.kind_);
+  if (request.limit_key_) score_->get_throttle().record_request(*request.limit_key_);
   request.connection_ = this;
-  request.stream_ = allocate_stream({true, &request, latency, now, request.kind_});
+  request.stream_ = allocate_stream({true, &request, latency, now, request.limit_key_});
   ++awaited_count_;
   if (channel_) channel_->record_request(now);
   return true;
@@ -257,13 +257,13 @@ void Connection::record_outcome(const Stream& stream, const Error* error) {
   } else if (stream.latency != nullptr) {
     stream.latency->record_response(stream.send_time, now);
   }
-  if (!stream.kind) return;
+  if (!stream.limit_key) return;
   auto outcome = CoreThrottle::Outcome::result;
   if (error != nullptr && error->code != ErrorCode::timeout) {
     outcome = error->message == protocol::kCoreOverloadedMessage ? CoreThrottle::Outcome::shed
                                                                  : CoreThrottle::Outcome::failure;
   }
-  score_->get_throttle().record_outcome(*stream.kind, outcome, stream.send_time, now);
+  score_->get_throttle().record_outcome(*stream.limit_key, outcome, stream.send_time, now);
 }
 
 Result<> Connection::dispatch_frame(const protocol::FrameHeader& header, Bytes body) {

@@ -28,9 +28,9 @@ class Connection;
 class PendingRequest {
  public:
   // `completion` is set when the request ends. Several requests may share it. A request with a
-  // `kind` counts against the limits of its core, also after it is abandoned.
-  explicit PendingRequest(Event& completion, std::optional<RequestKind> kind = std::nullopt)
-      : completion_(completion), kind_(kind) {}
+  // `limit_key` counts against the limits of its core, also after it is abandoned.
+  explicit PendingRequest(Event& completion, std::optional<LimitKey> limit_key = std::nullopt)
+      : completion_(completion), limit_key_(limit_key) {}
   PendingRequest(const PendingRequest&) = delete;
   ~PendingRequest();
 
@@ -44,7 +44,7 @@ class PendingRequest {
   void complete(Result<Response> outcome);
 
   Event& completion_;
-  const std::optional<RequestKind> kind_;
+  const std::optional<LimitKey> limit_key_;
   Connection* connection_ = nullptr;
   int16_t stream_ = 0;
   std::optional<Result<Response>> outcome_;
@@ -117,7 +117,7 @@ class Connection final : private DatagramChannel::Owner {
     PendingRequest* request = nullptr;  // Null if abandoned.
     LatencyTracker* latency = nullptr;
     MonotonicTime send_time;
-    std::optional<RequestKind> kind{};
+    std::optional<LimitKey> limit_key{};
   };
 
   static Task<> receive_responses(std::shared_ptr<Connection> connection);

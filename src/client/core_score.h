@@ -15,8 +15,8 @@ enum class RequestClass : uint8_t { partition_read, other };
 // journal/design/replica-score.md.
 class CoreScore {
  public:
-  explicit CoreScore(PathThrottles paths = create_path_throttles(std::make_shared<PathThrottle>(),
-                                                                 nullptr))
+  explicit CoreScore(
+      std::shared_ptr<const PathThrottles> paths = PathThrottleFactory().create_throttles())
       : throttle_(std::move(paths)) {}
 
   CoreThrottle& get_throttle() { return throttle_; }

@@ -12,7 +12,7 @@ namespace widecore::client {
 class NodePool {
  public:
   NodePool(SocketAddress address, uint32_t connections_per_core,
-           std::shared_ptr<Connector> connector, PathThrottles throttles)
+           std::shared_ptr<Connector> connector, std::shared_ptr<const PathThrottles> throttles)
       : address_(address),
         connections_per_core_(connections_per_core),
         connector_(std::move(connector)),
@@ -42,7 +42,7 @@ class NodePool {
   // By core, then by connection. Empty until the node's core count is known.
   std::vector<std::shared_ptr<Connection>> slots_;
   std::vector<std::shared_ptr<CoreScore>> scores_;  // By core.
-  const PathThrottles throttles_;
+  const std::shared_ptr<const PathThrottles> throttles_;
   uint32_t request_count_ = 0;
   bool is_connecting_ = false;
   bool is_closed_ = false;

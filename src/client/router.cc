@@ -179,7 +179,7 @@ Task<Result<>> Router::refresh_topology() {
         old_pools.contains(address)
             ? old_pools[address]
             : std::make_shared<NodePool>(address, options_.connections_per_core, connector_,
-                                         create_path_throttles(query_throttle_, write_evidence_));
+                                         throttle_factory_.create_throttles());
   }
   co_return {};
 }
@@ -369,8 +369,7 @@ bool Router::is_slow(const Route& route, const Connection& connection,
     latency = std::max(latency, LatencyTracker::kColdFactor *
                                     (has_sample ? tracker.get_last_latency() : session_latency));
     // Rejections are prompt and record no latency, so an overloaded core would seem the fastest.
-    if (spare_score.is_overloaded(now) ||
-        spare_score.get_throttle().is_active(RequestKind::lookup, now)) {
+    if (spare_score.is_overloaded(now) || spare_score.get_throttle().has_lookup_limit(now)) {
       const Duration tail = score.get_latency(request_class).get_tail_latency(now);
       latency = std::max(latency, LatencyTracker::kColdFactor * tail);
     }

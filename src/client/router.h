@@ -78,8 +78,7 @@ class Router {
   std::vector<std::shared_ptr<NodePool>> pools_;  // By NodeId; null in other datacenters.
   std::shared_ptr<Connection> control_connection_;
   std::vector<HotKey> hot_keys_;
-  const std::shared_ptr<PathThrottle> query_throttle_ = std::make_shared<PathThrottle>();
-  const std::shared_ptr<OverloadEvidence> write_evidence_ = std::make_shared<OverloadEvidence>();
+  const PathThrottleFactory throttle_factory_{};
   // Of all cores, by RequestClass. They stand in for a core that has no recent latency.
   LatencyTracker session_latencies_[2];
   Semaphore refresh_mutex_{1};

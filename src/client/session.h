@@ -83,7 +83,7 @@ class Session {
     Route route;
     MonotonicTime deadline;
     Duration timeout{};
-    std::optional<RequestKind> kind{};  // Absent if no limit applies.
+    std::optional<LimitKey> limit_key{};  // Absent if no limit applies.
     bool is_idempotent = false;
     bool may_write = true;
     std::optional<MonotonicTime> first_attempt_time{};

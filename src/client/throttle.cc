@@ -26,10 +26,19 @@ Duration get_min_overload_latency(RequestKind kind, Duration timeout) {
 
 }  // namespace
 
-PathThrottles create_path_throttles(std::shared_ptr<PathThrottle> query_throttle,
-                                    std::shared_ptr<OverloadEvidence> write_evidence) {
-  return {std::make_shared<PathThrottle>(), std::move(query_throttle),
-          std::make_shared<PathThrottle>(std::move(write_evidence))};
+// The classes begin at 4 ms, 16 ms, 64 ms, 256 ms and 1,024 ms.
+LimitKey::LimitKey(RequestKind request_kind, Duration timeout) : kind(request_kind) {
+  for (Duration bound = 4ms; timeout >= bound && timeout_class < kTimeoutClassCount - 1; bound *= 4)
+    ++timeout_class;
+}
+
+std::shared_ptr<const PathThrottles> PathThrottleFactory::create_throttles() const {
+  auto throttles = std::make_shared<PathThrottles>();
+  std::ranges::transform(shared_states_, throttles->begin(), [](const SharedState& shared) {
+    return std::array{std::make_shared<PathThrottle>(), shared.query_throttle,
+                      std::make_shared<PathThrottle>(shared.write_evidence)};
+  });
+  return throttles;
 }
 
 // Writes wait for all their replicas' links, and a node behind a full link may return no result
@@ -80,33 +89,39 @@ void PathThrottle::record_result(RequestKind kind, MonotonicTime send_time, Mono
   }
 }
 
-std::optional<MonotonicTime> CoreThrottle::check_admission(RequestKind kind, Duration timeout,
+std::optional<MonotonicTime> CoreThrottle::check_admission(LimitKey key, Duration timeout,
                                                            size_t session_call_count,
                                                            MonotonicTime now) {
-  if (kind == RequestKind::lookup) {
+  if (key.kind == RequestKind::lookup) {
     if (const auto time =
             lookup_limit_.check_admission(lookup_count_, timeout, session_call_count, now))
       return time;
   }
-  return get_path_throttle(kind).check_admission(kind, timeout, session_call_count, now);
+  return get_path_throttle(key).check_admission(key.kind, timeout, session_call_count, now);
 }
 
-bool CoreThrottle::is_active(RequestKind kind, MonotonicTime now) const {
-  return (kind == RequestKind::lookup && lookup_limit_.is_active(now)) ||
-         paths_[std::to_underlying(kind)]->is_active(now);
+bool CoreThrottle::is_active(LimitKey key, MonotonicTime now) const {
+  return (key.kind == RequestKind::lookup && lookup_limit_.is_active(now)) ||
+         get_path_throttle(key).is_active(now);
 }
 
-void CoreThrottle::record_request(RequestKind kind) {
-  get_path_throttle(kind).record_request();
-  lookup_count_ += kind == RequestKind::lookup;
+bool CoreThrottle::has_lookup_limit(MonotonicTime now) const {
+  return lookup_limit_.is_active(now) || std::ranges::any_of(*paths_, [&](const auto& throttles) {
+           return throttles[std::to_underlying(RequestKind::lookup)]->is_active(now);
+         });
 }
 
-void CoreThrottle::record_outcome(RequestKind kind, Outcome outcome, MonotonicTime send_time,
+void CoreThrottle::record_request(LimitKey key) {
+  get_path_throttle(key).record_request();
+  lookup_count_ += key.kind == RequestKind::lookup;
+}
+
+void CoreThrottle::record_outcome(LimitKey key, Outcome outcome, MonotonicTime send_time,
                                   MonotonicTime now) {
-  PathThrottle& path = get_path_throttle(kind);
+  PathThrottle& path = get_path_throttle(key);
   path.record_end();
-  if (outcome == Outcome::result) path.record_result(kind, send_time, now);
-  if (kind != RequestKind::lookup) return;
+  if (outcome == Outcome::result) path.record_result(key.kind, send_time, now);
+  if (key.kind != RequestKind::lookup) return;
   --lookup_count_;
   if (outcome == Outcome::result) record_lookup_result(send_time, now);
   // A core sheds only after a lasting overload. All sessions must then start together, or those

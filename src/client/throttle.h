@@ -11,6 +11,17 @@ namespace widecore::client {
 // The requests that share a limit. Those of a kind have similar latencies.
 enum class RequestKind : uint8_t { lookup, query, write };
 
+// Requests share a path's limit only if their timeouts are similar too. A latency that is an
+// overload for one timeout is harmless for a much longer one.
+struct LimitKey {
+  static constexpr size_t kTimeoutClassCount = 6;
+
+  LimitKey(RequestKind request_kind, Duration timeout);
+
+  RequestKind kind;
+  uint8_t timeout_class = 0;
+};
+
 // The last evidence of an overload that one of several throttles has found in its results.
 struct OverloadEvidence {
   MonotonicTime time = MonotonicTime::min();
@@ -49,11 +60,25 @@ class PathThrottle {
   size_t session_call_count_ = 0;
 };
 
-// Those of one node, by RequestKind. A session may have too few requests for each core to measure
-// a queue. All nodes share the throttle of queries, since each query needs many of them.
-using PathThrottles = std::array<std::shared_ptr<PathThrottle>, 3>;
-PathThrottles create_path_throttles(std::shared_ptr<PathThrottle> query_throttle,
-                                    std::shared_ptr<OverloadEvidence> write_evidence);
+// By timeout class, and then by RequestKind. A session may have too few requests for each core to
+// measure a queue, so the cores of a node share them.
+using PathThrottles =
+    std::array<std::array<std::shared_ptr<PathThrottle>, 3>, LimitKey::kTimeoutClassCount>;
+
+// Creates the throttles of each node of one session. All nodes share those of queries, since each
+// query needs many of them.
+class PathThrottleFactory {
+ public:
+  std::shared_ptr<const PathThrottles> create_throttles() const;
+
+ private:
+  struct SharedState {
+    std::shared_ptr<PathThrottle> query_throttle = std::make_shared<PathThrottle>();
+    std::shared_ptr<OverloadEvidence> write_evidence = std::make_shared<OverloadEvidence>();
+  };
+
+  std::array<SharedState, LimitKey::kTimeoutClassCount> shared_states_;
+};
 
 // Applies the limits of a node to one of its cores, and limits the lookups of that core while it
 // has no CPU time for them. See docs/internals/overload.md.
@@ -65,25 +90,28 @@ class CoreThrottle {
     failure,
   };
 
-  explicit CoreThrottle(PathThrottles paths) : paths_(std::move(paths)) {}
+  explicit CoreThrottle(std::shared_ptr<const PathThrottles> paths) : paths_(std::move(paths)) {}
 
   // See PathThrottle.
-  std::optional<MonotonicTime> check_admission(RequestKind kind, Duration timeout,
+  std::optional<MonotonicTime> check_admission(LimitKey key, Duration timeout,
                                                size_t session_call_count, MonotonicTime now);
-  // Whether requests of `kind` to this core are limited.
-  bool is_active(RequestKind kind, MonotonicTime now) const;
+  // Whether requests of `key` to this core are limited.
+  bool is_active(LimitKey key, MonotonicTime now) const;
+  // The same for lookups with any timeout.
+  bool has_lookup_limit(MonotonicTime now) const;
 
   void record_round_trip(Duration latency) { min_latency_ = std::min(min_latency_, latency); }
   // Each request is followed by one call of record_outcome(), also if it was abandoned.
-  void record_request(RequestKind kind);
-  void record_outcome(RequestKind kind, Outcome outcome, MonotonicTime send_time,
-                      MonotonicTime now);
+  void record_request(LimitKey key);
+  void record_outcome(LimitKey key, Outcome outcome, MonotonicTime send_time, MonotonicTime now);
 
  private:
-  PathThrottle& get_path_throttle(RequestKind kind) { return *paths_[std::to_underlying(kind)]; }
+  PathThrottle& get_path_throttle(LimitKey key) const {
+    return *(*paths_)[key.timeout_class][std::to_underlying(key.kind)];
+  }
   void record_lookup_result(MonotonicTime send_time, MonotonicTime now);
 
-  const PathThrottles paths_;
+  const std::shared_ptr<const PathThrottles> paths_;
   ConcurrencyLimit lookup_limit_;
   size_t lookup_count_ = 0;  // In flight.
   // On a network that is too slow for the target latency, the server sheds alone.

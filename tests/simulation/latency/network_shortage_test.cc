@@ -44,11 +44,14 @@ class NetworkShortageFixture : public testing::Test {
       simulation_.set_send_bandwidth(cluster_.get_machine(node), bytes_per_second);
     }
   }
-  Counts run_closed_loop(int concurrency, Duration duration) {
+  void start_closed_loop(int concurrency, Duration duration) {
     for (int index = 0; index < concurrency; ++index) {
       cluster_.get_client_machine().spawn_task(
           [this, duration] { return repeat_requests(duration); });
     }
+  }
+  Counts run_closed_loop(int concurrency, Duration duration) {
+    start_closed_loop(concurrency, duration);
     return run_period(1, duration);
   }
   void send_burst(int request_count) {
@@ -89,6 +92,12 @@ class NetworkShortageFixture : public testing::Test {
     simulation_.run_for(100ms);
     return counts_;
   }
+  // The responses of the first `node_count` nodes do not reach the client.
+  void silence_nodes(size_t node_count) {
+    for (size_t node = 0; node < node_count; ++node) {
+      simulation_.block_link(cluster_.get_machine(node), cluster_.get_client_machine());
+    }
+  }
   void delay_responses(Duration delay) {
     for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
       simulation_.set_link_delay(cluster_.get_machine(node), cluster_.get_client_machine(), delay);
@@ -99,6 +108,7 @@ class NetworkShortageFixture : public testing::Test {
   client::SessionOptions session_options;
   size_t session_count = 1;
   bool sends_writes = false;
+  Duration open_loop_timeout = kClientTimeout;
 
  private:
   Task<Result<>> load_table() {
@@ -141,7 +151,7 @@ class NetworkShortageFixture : public testing::Test {
     for (MonotonicTime time = get_monotonic_time();;) {
       time += Duration(get_random().draw_below(static_cast<uint64_t>(2e9 / requests_per_second_)));
       co_await sleep_until(time);
-      spawn(send_request());
+      spawn(send_request(open_loop_timeout));
     }
   }
 
@@ -150,9 +160,11 @@ class NetworkShortageFixture : public testing::Test {
     while (get_monotonic_time() < end_time) co_await send_request();
   }
 
-  Task<> send_request() { return sends_writes ? send_write() : send_read(); }
+  Task<> send_request(Duration timeout = kClientTimeout) {
+    return sends_writes ? send_write() : send_read(timeout);
+  }
 
-  Task<> send_read() {
+  Task<> send_read(Duration timeout) {
     std::deque<client::IntegerValue<int64_t>> ids;
     std::vector<client::Value> keys;
     while (keys.size() < keys_per_request_) {
@@ -161,7 +173,8 @@ class NetworkShortageFixture : public testing::Test {
     const client::Lookup lookup{&lookup_, keys};
     client::Session& session = *sessions_[request_count_++ % sessions_.size()];
     const std::vector<client::LookupResult> results =
-        co_await client::execute_lookups(session, {&lookup, 1}, {.timeout = kClientTimeout});
+        co_await client::execute_lookups(session, {&lookup, 1}, {.timeout = timeout});
+    if (timeout != kClientTimeout) co_return;  // Only the other calls are counted.
     const bool is_complete =
         std::ranges::all_of(results[0], [](const auto& rows) { return rows.has_value(); });
     ++(is_complete ? counts_.success_count : counts_.failure_count);
@@ -269,6 +282,15 @@ TEST_F(NetworkShortageTest, LongerRoundTripCausesNoRejection) {
   EXPECT_EQ(run_period(1000, 10s).failure_count, 0);
 }
 
+TEST_F(NetworkShortageTest, LateCallsWithAShortTimeoutLimitNoOthers) {
+  delay_responses(30ms);
+  open_loop_timeout = 20ms;
+  start_closed_loop(20, 10s);
+  const Counts counts = run_period(1000, 10s);
+  EXPECT_GT(counts.success_count, 0);
+  EXPECT_EQ(counts.failure_count, 0);
+}
+
 // A session sends each node about 17 requests in the time of one timeout.
 class SparseSessionShortageTest : public NetworkShortageTest {
  protected:
@@ -325,6 +347,18 @@ TEST_F(MultiReadShortageTest, ThroughputHoldsAtThreeTimesTheCapacity) {
   ASSERT_LT(capacity, 100 * 10);
   run_period(300, 5s);
   EXPECT_GE(run_period(300, 10s).success_count, 0.8 * capacity);
+}
+
+TEST_F(MultiReadShortageTest, SilentNodeDoesNotKeepTheLimitFull) {
+  disable_server_shedding();
+  limit_bandwidth(2e6);
+  ASSERT_GT(run_period(300, 5s).rejection_count, 0);
+  // The requests that the limit admits collect at the silent nodes.
+  silence_nodes(kNodeCount / 2);
+  run_period(300, 3s);
+  limit_bandwidth(1e9);
+  run_period(300, 3s);
+  EXPECT_EQ(run_period(300, 2s).rejection_count, 0);
 }
 
 class UnlimitedMultiReadShortageTest : public MultiReadShortageTest {
