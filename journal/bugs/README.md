@@ -122,6 +122,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A key with an omitted field was a second partition](clients/omitted-key-field.md)
 - [A cut-off node made the others refuse a Node.js client's writes](clients/outdated-marker-types.md)
 - [The C++ client counted the application's computation against a timeout](clients/premature-client-timeout.md)
+- [A late key makes a query omit a healthy large partition (open)](clients/late-key-omits-large-partition.md)
 - [One late key failed all keys of `execute_lookups`](clients/late-key-fails-all-keys.md)
 - [`execute_lookups` kept using a cut-off node](clients/lookups-use-cut-off-node.md)
 - [A TTL started during the coordinator's pause (open)](clients/ttl-starts-in-a-pause.md)
@@ -337,6 +338,8 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
 - [Peers ignored their cached copies while a restarted node loaded its cache](overload/peers-bypass-their-copies-after-a-restart.md)
 - [A node crashed after it closed a client's connection](overload/sample-of-closed-socket.md)
+- [Calls with a short timeout got those with a long one rejected](overload/mixed-timeouts-share-a-limit.md)
+- [A silent node made the client reject every `IN` query for 30 s](overload/silent-node-keeps-limit-full.md)
 - [With TLS, a throttled connection never answered its lookups again](overload/tls-throttle-never-ends.md)
 - [A saturated network collapses throughput, and multiplies hedges](overload/saturated-network.md)
 - [The client's write limit started seconds late for a node without results](overload/write-limit-starts-late.md)
@@ -523,3 +526,5 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Replicas and the query disagreed on which rows are live](topology/residual-rows.md)
 - [A topology change turned a lost range into missing rows](topology/topology-change-hides-loss.md)
 - [A write that spanned the admission of a node timed out](topology/write-times-out-during-join.md)
+- [Planned restarts waited for ever with few replicas](topology/restart-waits-for-ever.md)
+- [`SIGURG` stopped all joining nodes at once](topology/restart-of-joining-nodes.md)

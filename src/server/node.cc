@@ -494,6 +494,8 @@ Task<Result<>> Node::join_ring() {
   dropped_tables_ = std::make_unique<backup::DroppedTableService>(*backup_context_);
   services.topology = std::make_unique<convergence::TopologyService>(
       services.recovery->get_context(), configuration_.read_timeout_ms);
+  automation_status_.has_begun_join =
+      !services.cluster->get_metadata()->get_local_node().is_in_current_ring();
   co_await services.topology->start_service();
   CO_RETURN_IF_ERROR(co_await services.recovery->start_service());
   // A joining node holds the only copies of its ranges before it serves clients.

@@ -1,5 +1,6 @@
-"""Open bugs: a planned restart never begins, or causes needless repairs."""
+"""A planned restart must begin, and cause no needless repairs."""
 
+import signal
 import time
 from collections.abc import Callable
 
@@ -25,14 +26,12 @@ def assert_stop_becomes_safe(node: Node) -> None:
     )
 
 
-@expect_failure("the check includes keyspaces without tables")
 def test_keyspace_without_tables_prevents_no_restart(start_cluster: StartCluster) -> None:
     node = start_cluster(ClusterOptions(3, 1, "64M")).nodes[0]
     create_tables(node, 1)
     assert_stop_becomes_safe(node)
 
 
-@expect_failure("the check includes quorums that can never spare a node")
 @pytest.mark.parametrize(("node_count", "replication_factor"), [(1, 1), (3, 2)])
 def test_node_with_few_replicas_can_be_restarted(
     start_cluster: StartCluster, node_count: int, replication_factor: int
@@ -40,6 +39,24 @@ def test_node_with_few_replicas_can_be_restarted(
     node = start_cluster(ClusterOptions(node_count, 1, "64M")).nodes[0]
     create_tables(node, replication_factor, TABLE)
     assert_stop_becomes_safe(node)
+
+
+def test_last_of_two_replicas_is_not_safe_to_stop(start_cluster: StartCluster) -> None:
+    node, other_node, _ = start_cluster(ClusterOptions(3, 1, "64M")).nodes
+    create_tables(node, 2, TABLE)
+    other_node.kill_process()
+    command = ("admin", "--host", node.address, "check-safe-to-stop", "--allow-local-quorum-outage")
+    result = run_widecore(*command, check=False)
+    assert result.returncode != 0
+    assert "ONE requests in keyspace ks" in result.stderr
+
+
+def test_only_member_restarts_on_request(start_cluster: StartCluster) -> None:
+    [node] = start_cluster(ClusterOptions(1, 1, "64M")).nodes
+    create_tables(node, 1, TABLE)
+    node.send_signal(signal.SIGURG)
+    wait_until(lambda: not node.is_running(), "the node exits")
+    assert "node stopped for a restart" in node.read_log()
 
 
 @expect_failure("the new cores' cursors start at the first record of the old logs")

@@ -262,8 +262,7 @@ Task<std::set<NodeId>> ping_nodes(CoreServices& services, std::set<NodeId> ids) 
 struct QuorumGroup {
   std::vector<NodeId> members;
   size_t replication_factor = 0;  // Requests need a majority of it, even with fewer members.
-  bool is_local = false;          // For LOCAL_QUORUM and LOCAL_ONE.
-  bool needs_one_member = false;  // For LOCAL_ONE.
+  bool needs_one_member = false;  // For ONE and LOCAL_ONE.
 
   size_t get_required_count() const {
     return needs_one_member ? 1 : get_quorum_size(replication_factor);
@@ -286,9 +285,13 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
     const std::span<const NodeId> replicas = placement.get_range_replicas(range);
     QuorumGroup group{{replicas.begin(), replicas.end()}, settings.get_total_factor()};
     add_group("QUORUM requests in keyspace " + keyspace, group);
+    // The loss of that quorum can be accepted, but not that of the last replica.
+    if (group.replication_factor == 2) {
+      add_group("ONE requests in keyspace " + keyspace,
+                {group.members, 2, /*needs_one_member=*/true});
+    }
     group.replication_factor = settings.get_datacenter_factor(metadata.get_local_node().datacenter);
     if (group.replication_factor != 0 && group.replication_factor < settings.get_total_factor()) {
-      group.is_local = true;
       std::erase_if(group.members, [&](NodeId id) { return !metadata.is_in_local_datacenter(id); });
       add_group("LOCAL_QUORUM requests in keyspace " + keyspace, group);
       group.needs_one_member = true;
@@ -298,6 +301,7 @@ Task<QuorumGroups> list_quorum_groups(cluster::ClusterService& cluster,
   const std::vector<NodeId> voters = (co_await cluster.get_consensus_status()).voters;
   add_group(std::string(kMetadataSubject), {voters, voters.size()});
   for (const auto& [name, keyspace] : metadata.get_schema().keyspaces) {
+    if (keyspace->tables.empty()) continue;
     const std::shared_ptr<const ReplicaMap> replica_map = metadata.find_replica_map(name);
     for (const size_t range : replica_map->list_node_ranges(metadata.get_local_node_id())) {
       add_range(name, *replica_map, range);
@@ -467,9 +471,7 @@ Task<HealthReport> assess_health(Node& node) {
     if (std::ranges::none_of(subject_groups, loses_majority)) continue;
     report.stop_hazards.push_back(subject);
     report.has_avoidable_hazard |= std::ranges::any_of(subject_groups, [&](const auto& group) {
-      const bool needs_all_local_replicas =
-          group.is_local && group.get_required_count() == group.replication_factor;
-      return loses_majority(group) && !needs_all_local_replicas;
+      return loses_majority(group) && group.get_required_count() < group.replication_factor;
     });
   }
   co_return report;

@@ -16,8 +16,8 @@ class Node;
 struct HealthReport {
   std::vector<std::string> problems;      // Of this node, and of those that share a range with it.
   std::vector<std::string> stop_hazards;  // What would fail if this node stopped now.
-  // Whether a hazard is other than those which any stop causes: LOCAL_QUORUM with one or two
-  // replicas, and LOCAL_ONE with one.
+  // Whether a hazard is other than those which any stop causes: the loss of a quorum that has one
+  // or two members.
   bool has_avoidable_hazard = false;
 };
 

@@ -200,7 +200,7 @@ Task<Result<Json>> execute_check_safe_to_stop(AdminCall& call) {
                        fmt::join(health.stop_hazards, "; "),
                        health.has_avoidable_hazard
                            ? ""
-                           : ". Its datacenter has fewer than three replicas, so waiting does not "
+                           : ". They have fewer than three replicas, so waiting does not "
                              "help; --allow-local-quorum-outage accepts that");
 }
 
@@ -255,10 +255,10 @@ AdminCommand make_check_safe_to_stop_command() {
           .description =
               "Fail unless every quorum remains available without this node, and its neighbors "
               "have loaded their caches",
-          .parameters =
-              {{"allow_local_quorum_outage",
-                "Disregard LOCAL_QUORUM with one or two local replicas, and LOCAL_ONE with one",
-                AdminParameter::Kind::flag}},
+          .parameters = {{"allow_local_quorum_outage",
+                          "Disregard the quorums that have only one or two replicas, in total or "
+                          "in this datacenter",
+                          AdminParameter::Kind::flag}},
           .execute = execute_check_safe_to_stop,
           .format_result = format_safe_to_stop};
 }

@@ -2,6 +2,7 @@
 
 #include "server/admin/admin_command.h"
 #include "server/admin/health.h"
+#include "server/automation/safe_restart.h"
 #include "simulation/fixtures/topology_fixture.h"
 
 namespace widecore::replication {
@@ -43,6 +44,23 @@ TEST_F(StopHazardTest, DeadJoiningNodeCountsAsAMissingReplica) {
   machines_[new_node]->cut_power();
   simulation_.run_for(5s);
   EXPECT_THAT(list_stop_hazards(0), testing::Contains("QUORUM requests in keyspace ks"));
+}
+
+TEST_F(StopHazardTest, JoiningNodeRestartsOnlyOnceItServes) {
+  start_cluster({1, 1, 1});
+  simulation_.run_for(10s);
+  const size_t new_node = add_node();
+  ASSERT_TRUE(simulation_.run_until([&] { return get_topology().is_moving_data(); }, 1min));
+  const server::AutomationStatus& status = nodes_[new_node]->get_automation_status();
+  ASSERT_TRUE(simulation_.run_until([&] { return status.has_begun_join; }, 1min));
+  ASSERT_TRUE(get_topology().is_moving_data());
+  Event request;
+  request.set();
+  SimulatedMachine& machine = *machines_[new_node];
+  machine.spawn_task([&] { return server::serve_restart_request(*nodes_[new_node], request); });
+  ASSERT_TRUE(simulation_.run_until([&] { return !machine.is_running(); }, 5min));
+  EXPECT_EQ(machine.get_exit_status(), server::kRestartExitStatus);
+  EXPECT_FALSE(get_topology().is_moving_data());
 }
 
 TEST_F(StopHazardTest, ReplicaThatIsBehindCountsAsMissing) {
