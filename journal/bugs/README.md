@@ -60,6 +60,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Backups and snapshots had parts of logged batches](backup/partial-logged-batches.md)
 - [A complete restore returned deleted data after a purge between its snapshots](backup/purge-between-snapshots.md)
 - [A disk loss prevented the resumption of a restore](backup/rebuild-prevents-resumption.md)
+- [`check-restore` overlooked a refresh between two snapshots](backup/refresh-between-snapshots.md)
 - [A repeated restore mixed two backups](backup/repeated-restore-mixes-backups.md)
 - [A restart before the first purge round fails a restore](backup/restart-loses-creation-time.md)
 - [A restore could not create a valid table](backup/restore-cannot-create-valid-table.md)
@@ -90,6 +91,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [The batch log of another keyspace prevented a backup](backup/unrelated-batch-log-prevents-backup.md)
 - [A rebuild from unverified replicas invalidates a restore](backup/unverified-sources-invalidate-restore.md)
 - [An automatic snapshot was not written beside a dead replica](backup/unwritten-automatic-snapshot.md)
+- [Undoing a `TRUNCATE` or `DROP` restored half of a logged batch](backup/undone-drop-has-partial-batch.md)
 - [S3 uploads had no checksum](backup/upload-without-checksum.md)
 - [`verify` omitted damaged objects](backup/verify-omits-damaged-objects.md)
 - [A wrong clock hid the latest backup](backup/wrong-clock-hides-latest-backup.md)

@@ -5,6 +5,7 @@
 #include "backup/backup_context.h"
 #include "backup/snapshot.h"
 #include "backup/snapshot_format.h"
+#include "backup/unfinished_batches.h"
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
@@ -26,6 +27,9 @@ constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kSnapshotRetryDelay = 1min;
 constexpr Duration kWitnessRetryDelay = 1s;
 constexpr Duration kObservationTimeout = 3s;
+constexpr Duration kSnapshotPollInterval = 20ms;
+// A snapshot that is still unwritten at this age is unlikely to end within a caller's deadline.
+constexpr WallSeconds kMaxAwaitedSnapshotAgeSeconds = 10;
 
 // Returns the ids in ascending order.
 std::vector<TableId> list_table_ids(const Schema& schema) {
@@ -58,12 +62,15 @@ std::shared_ptr<const TableSchema> remove_dropped_columns(std::shared_ptr<const 
 
 DroppedTable describe_dropped_table(const Schema& last_schema, const KeyspaceSchema& keyspace,
                                     const std::shared_ptr<const TableSchema>& table,
+                                    std::shared_ptr<const TableSchema> batch_log,
                                     WallSeconds drop_time) {
   Schema schema{.feature_level = last_schema.feature_level,
                 .timestamp_floors = std::make_shared<TimestampFloors>(
                     last_schema.timestamp_floors->select_table(table->table_id))};
-  schema.keyspaces[keyspace.name] = std::make_shared<KeyspaceSchema>(KeyspaceSchema{
-      keyspace.name, keyspace.replication, {{table->name, table}}, keyspace.user_types});
+  KeyspaceSchema saved_keyspace{
+      keyspace.name, keyspace.replication, {{table->name, table}}, keyspace.user_types};
+  if (batch_log != nullptr) saved_keyspace.tables.emplace(kBatchLogTableName, std::move(batch_log));
+  schema.keyspaces[keyspace.name] = std::make_shared<KeyspaceSchema>(std::move(saved_keyspace));
   return {table->table_id,
           fmt::format("dropped-{:.90}-{:.90}-{}", keyspace.name, table->name, table->table_id),
           drop_time, std::make_shared<Schema>(std::move(schema))};
@@ -124,6 +131,23 @@ bool DroppedTableService::is_snapshot_unverified(std::string_view name) const {
   });
 }
 
+Task<bool> DroppedTableService::wait_for_snapshot(TableId table_id, MonotonicTime deadline) const {
+  while (true) {
+    if (table_id < state_.schema.next_table_id &&
+        !std::ranges::binary_search(list_table_ids(state_.schema), table_id)) {
+      const auto table = std::ranges::find(state_.tables, table_id, &DroppedTable::table_id);
+      if (table == state_.tables.end() || table->schema == nullptr) co_return true;
+      const auto write_time = next_write_times_.find(table_id);
+      if (write_time != next_write_times_.end() && write_time->second == MonotonicTime::max()) {
+        co_return true;
+      }
+      if (get_wall_seconds() > table->drop_time + kMaxAwaitedSnapshotAgeSeconds) co_return false;
+    }
+    if (get_monotonic_time() >= deadline) co_return false;
+    co_await sleep_for(kSnapshotPollInterval);
+  }
+}
+
 Task<Result<>> DroppedTableService::start_service() {
   Result<State> state = co_await load_record_file<State>(kStateFormat, get_state_path());
   if (state) {
@@ -146,6 +170,7 @@ Task<Result<>> DroppedTableService::start_service() {
   register_metric_function("widecore_pending_snapshots",
                            "Dropped or truncated tables whose snapshot is not written yet.",
                            [this] { return count_pending_snapshots(); });
+  register_saved_batch_handler(context_, *this);
   spawn(SchedulingClass::system, run_publication_loop());
   spawn(SchedulingClass::scan, run_snapshot_loop());
   co_return Result<>();
@@ -170,8 +195,11 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
   for (const auto& [keyspace_name, keyspace] : state_.schema.keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
       if (!needs_snapshot(*table)) continue;
-      state_.tables.push_back(describe_dropped_table(
-          state_.schema, *keyspace, remove_dropped_columns(table, schema), drop_time));
+      auto batch_log = state_.schema.find_table(keyspace_name, kBatchLogTableName);
+      if (batch_log == nullptr) batch_log = schema.find_table(keyspace_name, kBatchLogTableName);
+      state_.tables.push_back(describe_dropped_table(state_.schema, *keyspace,
+                                                     remove_dropped_columns(table, schema),
+                                                     std::move(batch_log), drop_time));
       state_.tables.back().intact_placement_epoch = intact_epoch;
       // Until the service has started, the verification may have been of a schema without the
       // table.
@@ -205,7 +233,8 @@ Task<> DroppedTableService::run_publication_loop() {
     has_unpublished_change_.reset();
     std::vector<TableId> table_ids = list_table_ids(state_.schema);
     for (const DroppedTable& table : state_.tables) {
-      if (table.schema) table_ids.push_back(table.table_id);
+      if (table.schema)
+        std::ranges::copy(list_table_ids(*table.schema), std::back_inserter(table_ids));
     }
     const TableId next_table_id = state_.schema.next_table_id;
     ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state_);

@@ -20,7 +20,8 @@ struct DroppedTable {
   TableId table_id;
   std::string snapshot_name;
   WallSeconds drop_time = 0;  // When this node learned of it.
-  // Has only this table. Present while the snapshot is pending; the stores keep the data meanwhile.
+  // Has only this table and its keyspace's batch log. Present while the snapshot is pending; the
+  // stores keep the data of both meanwhile.
   std::shared_ptr<const Schema> schema;
   // The result of find_intact_placement_epoch() at the drop. A later loss of data resets it.
   std::optional<MetadataEpoch> intact_placement_epoch;
@@ -50,6 +51,9 @@ class DroppedTableService {
   std::optional<NodeId> find_awaited_witness() const;
   // Whether the snapshot `name` may still have to record a rollback of this disk.
   bool is_snapshot_unverified(std::string_view name) const;
+  // Returns true if the dropped table `table_id` has its snapshot, even an unverified one, or gets
+  // none. It waits until `deadline` only if the drop is recent or not known yet.
+  Task<bool> wait_for_snapshot(TableId table_id, MonotonicTime deadline) const;
   // The losses of data that recovery has recorded since the service started.
   uint64_t get_loss_count() const { return loss_count_; }
   WallSeconds get_expiry_time(const DroppedTable& table) const;

@@ -10,6 +10,7 @@
 #include "backup/snapshot_horizons.h"
 #include "backup/snapshot_reader.h"
 #include "cluster/cluster_service.h"
+#include "model/alias.h"
 #include "model/legacy_keys.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/unix_time.h"
@@ -153,8 +154,11 @@ class FileRestorer {
     }
   }
 
-  // These partitions were read from a quorum, so they are valid for any token.
+  // These partitions were read from a quorum or from a batch log, so they are valid for any token.
   Task<Result<>> restore_batches(const Snapshot& snapshot, size_t file_index) {
+    // The batch log of an old disk has records of completed batches, whose rows may be deleted.
+    const std::optional<SnapshotOrigin>& origin = snapshot.manifest.origin;
+    const bool is_damaged = origin && !origin->lost_spans.empty() && origin->is_automatic();
     CO_ASSIGN_OR_RETURN(auto file,
                         co_await SnapshotFile<SnapshotBatchRecord>::open(snapshot, file_index));
     while (!file.is_at_end()) {
@@ -164,6 +168,10 @@ class FileRestorer {
         co_await yield_if_needed();
         const auto entry = targets_.find(table_id);
         if (entry == targets_.end() || is_ignored_key(*entry->second.source, key)) continue;
+        if (is_damaged && !entry->second.includes_damaged_spans) {
+          omissions_.has_damaged_spans = true;
+          continue;
+        }
         CO_RETURN_IF_ERROR(validate_partition(partition));
         if (is_first) {
           partition_restorer_.begin_partition(*entry->second.table, entry->second.converter,
@@ -241,6 +249,10 @@ RestoreReceipt make_receipt(const SnapshotManifest& manifest, const RestoreTarge
                       .next_source_column_id = target.source->next_column_id,
                       .source_legacy_key_stage = target.source->legacy_key_stage,
                       .lowers_timestamps = target.converter.lowers_timestamps()});
+    const KeyspaceSchema& keyspace = *manifest.schema.find_keyspace(target.source->keyspace);
+    table.source_alias_state = {find_alias_of_table(keyspace, target.source->name) != nullptr,
+                                target.source->is_loading, target.source->alias_change_count,
+                                target.source->max_missed_timestamp};
     if (counter_evidence.contains(table.target_id)) {
       table.counter_evidence = counter_evidence.at(table.target_id);
     }

@@ -161,6 +161,37 @@ bool may_have_partial_batches(const std::map<NodeId, Contribution>& restored) {
   return has_batches && max_oldest_hold > min_newest_hold;
 }
 
+// Each snapshot's schema.cql has the aliases of its own start, so it may name a table that does not
+// have the alias's data in the other snapshots.
+void assess_alias_changes(const std::map<NodeId, Contribution>& restored,
+                          RestoreCoverage& coverage) {
+  std::map<uint64_t, SourceAliasState> states;  // By alias_change_count.
+  bool has_batches = false;
+  for (const auto& [node_id, contribution] : restored) {
+    if (const auto& state = contribution.table->source_alias_state) {
+      states.emplace(state->alias_change_count, *state);
+    }
+    has_batches |=
+        contribution.origin->batch_keyspaces.contains(contribution.table->source_keyspace);
+  }
+  const SourceAliasState* previous = nullptr;
+  bool may_lack_load = false;
+  for (const auto& [change_count, state] : states) {
+    if (previous != nullptr) {
+      // The addition of a table to an alias changes that timestamp.
+      const bool was_added =
+          state.is_written_by_alias && state.max_missed_timestamp != previous->max_missed_timestamp;
+      may_lack_load |= previous->is_loading || was_added;
+      coverage.has_later_alias_switch |=
+          may_lack_load && state.is_written_by_alias && !state.is_loading;
+      coverage.has_earlier_alias_removal |= has_batches && previous->is_written_by_alias &&
+                                            !previous->is_loading &&
+                                            (!state.is_written_by_alias || was_added);
+    }
+    previous = &state;
+  }
+}
+
 // Whether `snapshot` may lack a tombstone of `span` that is dated `time` or later. Before
 // manifest version 5, a snapshot by command omitted what was purged until its `assumed_end_time`.
 bool may_have_purged(const Contribution& snapshot, TokenSpan span, int64_t time,
@@ -223,7 +254,7 @@ Task<std::vector<std::string>> list_outdated_snapshots(
 }
 
 Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributions,
-                                           const TableSchema& target) {
+                                           const TableSchema& target, bool is_read_by_alias) {
   std::ranges::sort(contributions, {},
                     [](const auto& each) { return each.origin->start_microseconds; });
   const Contribution latest = contributions.back();
@@ -266,8 +297,10 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
       all_contributions, restored, coverage.backup_microseconds, target);
   coverage.has_moved_keys = have_keys_moved_between(restored);
   coverage.has_partial_batches = may_have_partial_batches(restored);
-  if (coverage.has_moved_keys || coverage.has_partial_batches ||
-      !coverage.partial_columns.empty() || !coverage.outdated_snapshots.empty()) {
+  if (is_read_by_alias) assess_alias_changes(restored, coverage);
+  if (coverage.has_moved_keys || coverage.has_partial_batches || coverage.has_later_alias_switch ||
+      coverage.has_earlier_alias_removal || !coverage.partial_columns.empty() ||
+      !coverage.outdated_snapshots.empty()) {
     coverage.state = State::incomplete;
   }
   const HoldersByFirstToken parts = co_await divide_ring(restored);
@@ -292,7 +325,8 @@ Task<RestoreCoverage> assess_latest_backup(std::vector<Contribution> contributio
 }  // namespace
 
 Task<std::vector<RestoreCoverage>> compute_coverage(std::span<const RestoreReceipt> receipts,
-                                                    const TableSchema& target) {
+                                                    const TableSchema& target,
+                                                    bool is_read_by_alias) {
   std::map<std::pair<Uuid, TableId>, std::vector<Contribution>> contributions_by_source;
   bool has_unknown_source = false;
   for (const RestoreReceipt& receipt : receipts) {
@@ -312,7 +346,8 @@ Task<std::vector<RestoreCoverage>> compute_coverage(std::span<const RestoreRecei
   }
   std::vector<RestoreCoverage> coverages(has_unknown_source ? 1 : 0);
   for (auto& [source, contributions] : contributions_by_source) {
-    coverages.push_back(co_await assess_latest_backup(std::move(contributions), target));
+    coverages.push_back(
+        co_await assess_latest_backup(std::move(contributions), target, is_read_by_alias));
   }
   co_return coverages;
 }

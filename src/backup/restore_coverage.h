@@ -29,6 +29,12 @@ struct RestoreCoverage {
   std::vector<std::string> outdated_snapshots;
   bool has_moved_keys = false;       // An upgrade moved legacy keys between two of the snapshots.
   bool has_partial_batches = false;  // It may have: the snapshots did not share a BackupHold.
+  // These two are set only if an alias reads the target.
+  // The source's alias switched to it after one of the snapshots, which may precede its load.
+  bool has_later_alias_switch = false;
+  // The source's alias stopped writing it before one of the snapshots, and there are logged
+  // batches.
+  bool has_earlier_alias_removal = false;
   std::string backup_name;
   // The state refers to the writes before this time, at which the first snapshot started.
   int64_t backup_microseconds = 0;
@@ -36,6 +42,7 @@ struct RestoreCoverage {
 
 // Returns one element for each source table of which a restore into `target` has begun.
 Task<std::vector<RestoreCoverage>> compute_coverage(std::span<const RestoreReceipt> receipts,
-                                                    const TableSchema& target);
+                                                    const TableSchema& target,
+                                                    bool is_read_by_alias);
 
 }  // namespace widecore::backup

@@ -23,7 +23,7 @@ using TokenSpans = std::vector<storage::TokenSpan>;
 // The lost spans that each node has yet to rebuild. Each lies within one ring range.
 using PendingLosses = std::map<TableId, std::map<NodeId, TokenSpans>>;
 
-constexpr RecordFormat kFormat{"WCRESTOR", 7};
+constexpr RecordFormat kFormat{"WCRESTOR", 8};
 constexpr Duration kQueryTimeout = 10s;
 constexpr size_t kPeerCopyCount = 4;
 

@@ -33,6 +33,15 @@ struct CounterEvidence {
   WIDECORE_FIELDS(has_complete_receipts, void_receipts_hash, had_own_data)
 };
 
+// The role of a snapshot's table in an alias. See TableSchema.
+struct SourceAliasState {
+  bool is_written_by_alias = false;
+  bool is_loading = false;
+  uint64_t alias_change_count = 0;
+  Timestamp max_missed_timestamp = kMissingTimestamp;
+  WIDECORE_FIELDS(is_written_by_alias, is_loading, alias_change_count, max_missed_timestamp)
+};
+
 struct RestoredTable {
   std::string source_keyspace;
   TableId source_id;
@@ -48,9 +57,10 @@ struct RestoredTable {
   LegacyKeyStage source_legacy_key_stage = LegacyKeyStage::stored;  // From format version 5 on.
   bool lowers_timestamps = false;      // See PartitionConverter. From format version 6 on.
   CounterEvidence counter_evidence{};  // From format version 7 on.
+  std::optional<SourceAliasState> source_alias_state{};  // From format version 8 on.
   WIDECORE_FIELDS(source_keyspace, source_id, target_id, absent_columns, is_finished,
                   source_columns, next_source_column_id, earlier_loss_ids, source_legacy_key_stage,
-                  lowers_timestamps, counter_evidence)
+                  lowers_timestamps, counter_evidence, source_alias_state)
 };
 
 // The tables that a node has begun to restore from one snapshot.

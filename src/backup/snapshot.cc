@@ -5,6 +5,7 @@
 #include "backup/snapshot_batches.h"
 #include "backup/snapshot_format.h"
 #include "backup/snapshot_horizons.h"
+#include "backup/unfinished_batches.h"
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
@@ -418,6 +419,13 @@ Task<Result<>> merge_snapshot_directory(std::string directory, bool has_sstables
     co_return make_error(snapshot.error().code, "{}; the admin command delete-snapshot removes it",
                          snapshot.error().message);
   }
+  // The deletion of such a value is only in the snapshots of its partition's replicas.
+  if (const SnapshotManifest& manifest = snapshot->manifest;
+      manifest.origin && manifest.origin->is_automatic() && !manifest.batch_file_sizes.empty()) {
+    co_return make_error(ErrorCode::conflict,
+                         "it has the values of logged batches that were unfinished at the drop of "
+                         "its table; the admin command delete-snapshot removes it");
+  }
   if (snapshot->manifest.archives.empty()) {
     CO_RETURN_IF_ERROR(co_await check_no_dropped_columns(*snapshot));
   } else {
@@ -606,6 +614,7 @@ Task<Result<>> create_dropped_table_snapshot(BackupContext& context,
     log_info("snapshot {} is written as a copy: {}", table.snapshot_name, result.error().message);
     result = co_await copy_table_rows(context, snapshot, table.table_id);
   }
+  if (result) result = co_await save_unfinished_batches(context, snapshot);
   origin.is_intact &= check_ranges_are_intact();
   std::ranges::copy(find_entry()->lost_spans, std::back_inserter(origin.lost_spans));
   if (result) result = co_await write_snapshot_manifest(snapshot);

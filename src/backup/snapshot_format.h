@@ -65,7 +65,7 @@ struct SnapshotIndexRecord {
 };
 
 // The partitions that logged batches have written, in no order, also for the ranges of other nodes.
-// Format version 1 has only the mutations of those batches.
+// Format version 1 and the snapshot of a dropped table have only the mutations of those batches.
 struct SnapshotBatchRecord {
   static constexpr RecordFormat kFormat{"WCSNAPBT", 2};
   static constexpr std::string_view kFileExtension = "batches";

@@ -11,6 +11,7 @@
 #include "backup/dropped_tables.h"
 #include "backup/erasure_notice.h"
 #include "backup/restore_ledger.h"
+#include "backup/unfinished_batches.h"
 #include "base/assert.h"
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
@@ -525,7 +526,11 @@ Task<Result<>> Node::start_serving_clients() {
   co_await run_on_all_cores([this] { create_client_services(*this); });
   co_await run_on_all_cores([this] {
     get_services().query_processor->connect_cores(collect_services(&CoreServices::query_processor));
-    get_services().query_processor->get_batch_log().start_replay(*services_by_core_[0].purge);
+    get_services().query_processor->get_batch_log().start_replay(
+        *services_by_core_[0].purge, [this](TableId table_id, const cql::BatchLog::RowKey& row) {
+          return backup::check_batches_are_saved(*backup_context_, table_id, row.keyspace,
+                                                 compute_token(row.bucket_key));
+        });
   });
   std::vector<cql::BatchGate*> batch_gates;
   for (cql::QueryProcessor* processor : collect_services(&CoreServices::query_processor)) {

@@ -60,6 +60,12 @@ void require_replicas(replication::RequestOptions& options, std::span<const Node
   }
 }
 
+bool is_table_retired(const Schema& schema, std::string_view keyspace, std::string_view name,
+                      TableId table_id) {
+  const auto table = schema.find_table(keyspace, name);
+  return table_id < schema.next_table_id && (table == nullptr || table->table_id != table_id);
+}
+
 }  // namespace
 
 BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
@@ -69,8 +75,10 @@ BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& c
       write_timeout_(options.write_timeout),
       purge_margin_(options.purge_margin) {}
 
-void BatchLog::start_replay(convergence::PurgeService& purge) {
+void BatchLog::start_replay(convergence::PurgeService& purge,
+                            DroppedTableCheck check_dropped_table) {
   purge_ = &purge;
+  check_dropped_table_ = std::move(check_dropped_table);
   if (get_core_id() == 0)
     purge.set_settle_function(std::bind_front(&BatchLog::settle_batches, this));
   spawn(SchedulingClass::catch_up, replay_periodically());
@@ -115,6 +123,34 @@ Task<Result<>> BatchLog::write_row(const RowKey& row, Bytes partition,
   const PartitionKey key{row.table_id, compute_token(row.bucket_key), row.bucket_key};
   options.consistency = row.write_consistency;
   co_return co_await coordinator_.write(*replica_map, {key, partition}, options);
+}
+
+Task<Result<>> BatchLog::store_row(const RowKey& row, Bytes partition,
+                                   std::span<const TableMutation> mutations,
+                                   replication::RequestOptions options) {
+  const auto has_retired_table = [&](const TableMutation& item) {
+    return is_table_retired(cluster_.get_metadata()->get_schema(), item.table->keyspace,
+                            item.table->name, item.mutation.key.table_id);
+  };
+  for (WriteOutcome outcome = WriteOutcome::not_applied;;) {
+    Result<> status = co_await write_row(row, partition, options);
+    if (status) co_return status;
+    Error& error = status.error();
+    error.merge_outcome(outcome);
+    outcome = error.outcome;
+    // The batch precedes any other change, because confirm_schema() has succeeded.
+    if (error.code == ErrorCode::stale_metadata && get_monotonic_time() < options.deadline &&
+        co_await cluster_.wait_for_epoch(options.schema_epoch + 1, options.deadline) &&
+        std::ranges::none_of(mutations, has_retired_table)) {
+      options.schema_epoch = cluster_.get_metadata()->get_epoch();
+      continue;
+    }
+    // The row may be replayed, so the statement must not be evaluated again.
+    if (error.may_be_applied() && error.code == ErrorCode::stale_metadata) {
+      error = {ErrorCode::timeout, error.message, error.replicas};
+    }
+    co_return status;
+  }
 }
 
 // A replica that has missed a DROP would store the record although the others refuse it. The replay
@@ -172,7 +208,6 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
     CO_ASSIGN_OR_RETURN(tables.emplace_back(), co_await ensure_table(std::string(keyspace)));
     CO_RETURN_IF_ERROR(co_await confirm_schema(*tables.back(), options));
   }
-  options.schema_epoch = MetadataEpoch();  // The batch now precedes any later schema change.
   // A purge round that began before the table existed has set no cutoff on its replicas, and may
   // have purged tombstones that are newer than a batch which has waited for longer than the margin.
   if (get_monotonic_time() >= options.deadline ||
@@ -203,7 +238,7 @@ Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutati
         replica_map, {{table->table_id, compute_token(key), key}, partition}, options.deadline));
   }
   for (const RowKey& row : record) {
-    Result<> status = co_await write_row(row, partition, options);
+    Result<> status = co_await store_row(row, partition, mutations, options);
     // The earlier rows will be replayed.
     if (!status && &row != &record.front()) {
       status.error() = {ErrorCode::timeout, status.error().message, status.error().replicas};
@@ -418,6 +453,21 @@ Task<Result<BatchLog::Record>> BatchLog::replay_mutations(const StoredBatch& bat
   co_return std::unexpected(status.error());
 }
 
+Task<Result<>> BatchLog::finish_replay(const StoredBatch& batch, Record record) {
+  std::set<TableId> table_ids;
+  for (const StoredMutation& stored : batch.mutations) {
+    if (table_ids.insert(stored.table_id).second &&
+        is_table_retired(cluster_.get_metadata()->get_schema(), stored.keyspace, stored.table,
+                         stored.table_id)) {
+      for (const RowKey& deleted_row : record) {
+        CO_RETURN_IF_ERROR(co_await check_dropped_table_(stored.table_id, deleted_row));
+      }
+    }
+  }
+  replayed_batch_count_.increment();
+  co_return co_await delete_record(std::move(record));
+}
+
 Task<Result<>> BatchLog::discard_batch(const StoredBatch& batch, const RowKey& row,
                                        std::string_view reason) {
   log_warning("discarding a logged batch of time {} in keyspace {}: {}", batch.creation_time,
@@ -490,8 +540,7 @@ Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, StoredBatch b
         co_await write_row(extended_row, encode_row(row.position, {&cell, 1}, {}), options));
     applied_record.reset();
   }
-  replayed_batch_count_.increment();
-  co_return co_await delete_record(std::move(*applied_record));
+  co_return co_await finish_replay(batch, std::move(*applied_record));
 }
 
 Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, const StoredBatch& batch,
@@ -515,8 +564,7 @@ Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, const StoredBatch& 
     co_return co_await replay_alias_batch(row, cell, batch, read_row.write_consistency);
   }
   CO_ASSIGN_OR_RETURN(Record record, co_await replay_mutations(batch, row, cell));
-  replayed_batch_count_.increment();
-  co_return co_await delete_record(std::move(record));
+  co_return co_await finish_replay(batch, std::move(record));
 }
 
 // The read repairs the row to a quorum first, so a replay that has begun is always completed.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -57,13 +58,15 @@ class BatchLog {
   // A stored batch has a row in each of its keyspaces, so that dropping one leaves the others
   // whole. They have one bucket and position.
   using Record = std::vector<RowKey>;
+  // Succeeds once the snapshots of a dropped or truncated table no longer need a replayed row.
+  using DroppedTableCheck = std::function<Task<Result<>>(TableId, const RowKey&)>;
 
   BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
            const QueryOptions& options);
 
   // Starts replaying the rows that this core replicates. The instance on core 0 also completes all
   // batches for the rounds of `purge`.
-  void start_replay(convergence::PurgeService& purge);
+  void start_replay(convergence::PurgeService& purge, DroppedTableCheck check_dropped_table);
 
   // Returns the level for the record and the mutations of a batch in one keyspace. It is at least a
   // quorum, so that no single failure loses a part of the batch.
@@ -95,7 +98,14 @@ class BatchLog {
   // Reads from replicas of the batch log `table`, which check `options.schema_epoch`.
   Task<Result<>> confirm_schema(const TableSchema& table, replication::RequestOptions options);
   Task<Result<>> write_row(const RowKey& row, Bytes partition, replication::RequestOptions options);
+  // Writes a row of the record of `mutations`. A replica refuses it if it knows that one of their
+  // tables is dropped or truncated, because its snapshot of that table would lack the batch.
+  Task<Result<>> store_row(const RowKey& row, Bytes partition,
+                           std::span<const TableMutation> mutations,
+                           replication::RequestOptions options);
   Task<Result<>> delete_row(RowKey row);
+  // Deletes `record`, whose replay has ended.
+  Task<Result<>> finish_replay(const StoredBatch& batch, Record record);
   replication::RequestOptions make_background_options() const;
 
   Task<> replay_periodically();
@@ -148,6 +158,7 @@ class BatchLog {
   RetainedBatches retained_batches_{cluster_, coordinator_, write_timeout_};
   BatchGate gate_;
   convergence::PurgeService* purge_ = nullptr;  // It is used on core 0.
+  DroppedTableCheck check_dropped_table_;
   // By batch log table: the last result of settle_batches().
   std::map<TableId, WallSeconds> settled_times_;
   // PurgeService::get_probe_change_count() and the topology epoch at that time.

@@ -24,6 +24,13 @@ std::unexpected<Error> add_outcome(Error error, WriteOutcome outcome, bool has_l
   return std::unexpected(std::move(error));
 }
 
+// A quorum has confirmed the schema of a logged batch before the write of its record, which
+// therefore needs no lease.
+bool is_batch_record(ReplicaDirectory& directory, const Mutation& mutation) {
+  const TableSchema* table = directory.find_table(mutation.key.table_id);
+  return table != nullptr && table->name == kBatchLogTableName;
+}
+
 void require_local_replica(ReplicaPlan& plan) {
   Quorum::GroupIndex& group = plan.replicas.front().group;
   if (group != Quorum::kNoGroup) {
@@ -83,7 +90,7 @@ Task<Result<>> WriteCoordinator::execute_write(const ReplicaMap& replica_map, Mu
   const MetadataEpoch planned_epoch = cluster_.get_metadata()->get_epoch();
   const SchemaLeases::Write lease_write{replica_map, mutation.key, plan, options};
   bool has_lease = true;
-  if (!schema_leases_.try_use_lease(lease_write)) {
+  if (!schema_leases_.try_use_lease(lease_write) && !is_batch_record(directory_, mutation)) {
     const MonotonicTime start_time = get_cached_time();
     Result<bool> lease = co_await schema_leases_.acquire_lease(lease_write);
     if (const Duration wait = get_cached_time() - start_time;

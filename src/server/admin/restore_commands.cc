@@ -5,6 +5,7 @@
 #include "backup/restore.h"
 #include "backup/restore_coverage.h"
 #include "cluster/cluster_service.h"
+#include "model/alias.h"
 #include "server/admin/backup_arguments.h"
 #include "server/node.h"
 
@@ -20,15 +21,22 @@ Json describe_ranges(const std::vector<storage::TokenSpan>& ranges) {
   return pairs;
 }
 
+bool is_read_by_alias(const Schema& schema, const TableSchema& table) {
+  const KeyspaceSchema* keyspace = schema.find_keyspace(table.keyspace);
+  const TableSchema* alias = keyspace ? find_alias_of_table(*keyspace, table.name) : nullptr;
+  return alias != nullptr && alias->target_tables.front() == table.name;
+}
+
 // Describes those of `tables` into which a restore has begun on any node.
 Task<Result<Json>> describe_coverage(Node& node, const backup::TableList& tables) {
   CO_ASSIGN_OR_RETURN(const backup::ClusterReceipts collected,
                       co_await node.get_restore_ledger().collect_receipts());
   Json entries = Json::array();
   bool is_complete = true;
+  const auto metadata = node.get_services().cluster->get_metadata();
   for (const auto& table : tables) {
-    for (backup::RestoreCoverage& coverage :
-         co_await backup::compute_coverage(collected.receipts, *table)) {
+    for (backup::RestoreCoverage& coverage : co_await backup::compute_coverage(
+             collected.receipts, *table, is_read_by_alias(metadata->get_schema(), *table))) {
       // Such a node may have restored an outdated snapshot.
       if (!collected.unanswered_nodes.empty()) {
         coverage.state = std::min(coverage.state, backup::RestoreCoverage::State::incomplete);
@@ -45,7 +53,9 @@ Task<Result<Json>> describe_coverage(Node& node, const backup::TableList& tables
                          {"partial_columns", coverage.partial_columns},
                          {"outdated_snapshots", coverage.outdated_snapshots},
                          {"has_moved_keys", coverage.has_moved_keys},
-                         {"has_partial_batches", coverage.has_partial_batches}});
+                         {"has_partial_batches", coverage.has_partial_batches},
+                         {"has_later_alias_switch", coverage.has_later_alias_switch},
+                         {"has_earlier_alias_removal", coverage.has_earlier_alias_removal}});
     }
   }
   co_return Json{{"is_complete", is_complete},
@@ -116,6 +126,22 @@ std::string format_table_coverage(const Json& entry) {
         "  These snapshots were not taken together, or without a quorum, so they may have only "
         "parts of logged "
         "batches. Restore another backup if that matters.\n";
+  }
+  if (entry.value("has_later_alias_switch", false)) {
+    text += fmt::format(
+        "  Its alias switched to it between these snapshots, so it lacks rows unless its load had "
+        "ended by {}. Otherwise drop the alias, and create it as in the schema.cql of the first "
+        "snapshot.\n",
+        time);
+  }
+  if (entry.value("has_earlier_alias_removal", false)) {
+    text += fmt::format(
+        "  Its alias stopped writing it between these snapshots, so it may lack its parts of "
+        "logged "
+        "batches. If the load of the alias's next table had ended by {}, drop the alias, and "
+        "create "
+        "it for that table. Otherwise restore another backup.\n",
+        time);
   }
   if (const Json outdated = entry.value("outdated_snapshots", Json::array()); !outdated.empty()) {
     text += format_names("  These snapshots may lack deletions that others had purged", outdated) +

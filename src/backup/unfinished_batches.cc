@@ -1,0 +1,201 @@
+#include "backup/unfinished_batches.h"
+
+#include "backup/backup_hold.h"
+#include "backup/dropped_tables.h"
+#include "backup/table_selection.h"
+#include "cluster/cluster_service.h"
+#include "convergence/purge/purge_gate.h"
+#include "cql/execution/batch_log_rows.h"
+#include "cql/execution/stored_batch.h"
+#include "model/features.h"
+#include "model/quorum_rule.h"
+#include "rpc/rpc_service.h"
+#include "runtime/unix_time.h"
+#include "storage/store.h"
+
+namespace widecore::backup {
+namespace {
+
+constexpr size_t kRecordBytes = 128_KiB;
+constexpr Duration kQueryTimeout = 2s;
+
+struct SavedBatchQuery {
+  static constexpr rpc::Verb kVerb{248, rpc::Lane::control, SchedulingClass::system};
+  using Response = bool;
+
+  TableId table_id;
+  WIDECORE_FIELDS(table_id)
+};
+
+// Returns the buckets of `log` that this node replicates. Any other bucket may have a record whose
+// deletion went to other nodes.
+std::vector<std::string> list_local_buckets(const cluster::ClusterMetadata& metadata,
+                                            const SnapshotOrigin& origin, const TableSchema& log) {
+  const auto is_replica = [&](Token token) {
+    const auto placement = origin.placements.find(log.keyspace);
+    if (placement == origin.placements.end()) {
+      return std::ranges::count(metadata.find_replica_map(log.keyspace)->get_replicas(token),
+                                origin.node_id) != 0;
+    }
+    return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
+      return range.span.overlaps_span({token, token});
+    });
+  };
+  std::vector<std::string> keys;
+  for (int bucket = 0; bucket < cql::kBucketCount; ++bucket) {
+    std::string key = cql::make_bucket_key(bucket);
+    if (is_replica(compute_token(key))) keys.push_back(std::move(key));
+  }
+  return keys;
+}
+
+class BatchFileWriter {
+ public:
+  BatchFileWriter(BackupContext& context, Snapshot& snapshot, const TableSchema& table)
+      : context_(context),
+        snapshot_(snapshot),
+        table_id_(table.table_id),
+        rule_{.dropped_columns = convergence::list_dropped_columns(table)} {}
+
+  // Adds the table's mutations from the local copy of `bucket`.
+  Task<Result<>> add_bucket(PartitionKey bucket) {
+    ByteBuffer ranges;
+    // The rows with negative times are completed batches.
+    cql::append_time_range(ranges, 0);
+    while (true) {
+      const ReadCommand command{.key = bucket,
+                                .slice = {.ranges = ranges},
+                                .now = get_wall_seconds(),
+                                .bypass_cache = true};
+      ReadResult result;
+      CO_RETURN_IF_ERROR(co_await run_on_owning_core(context_.get_services(), bucket.token, [&] {
+        return context_.get_services().store.read_partition(command, result,
+                                                            storage::LostSpanPolicy::ignore);
+      }));
+      for (EntryCursor entry(parse_partition(result.partition).entries); entry.is_valid();
+           entry.advance()) {
+        Cell cell;
+        if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
+        CO_RETURN_IF_ERROR(co_await add_batch(cell.value));
+      }
+      if (!result.has_more) co_return Result<>();
+      const ByteBuffer previous_ranges = std::exchange(ranges, {});
+      intersect_ranges(previous_ranges, {.start = result.resume_position}, ranges);
+      co_await yield_if_needed();
+    }
+  }
+
+  Task<Result<>> finish_file() {
+    if (record_bytes_ != 0) CO_RETURN_IF_ERROR(co_await append_record());
+    if (!file_) co_return Result<>();
+    snapshot_.manifest.batch_file_sizes = {file_->get_offset()};
+    CO_RETURN_IF_ERROR(co_await file_->sync_data());
+    co_return co_await sync_directory(snapshot_.directory);
+  }
+
+ private:
+  Task<Result<>> add_batch(Bytes value) {
+    CO_ASSIGN_OR_RETURN(const cql::StoredBatch batch, co_await cql::decode_batch(value));
+    for (const cql::StoredMutation& mutation : batch.mutations) {
+      co_await yield_if_needed();
+      if (mutation.table_id != table_id_) continue;
+      ByteBuffer partition = clean_partition(parse_partition(mutation.partition), rule_);
+      if (parse_partition(partition).is_empty()) continue;
+      record_bytes_ += sizeof(TableId) + mutation.key.size() + partition.size();
+      record_.parts.push_back({table_id_, std::string(mutation.key), std::move(partition)});
+      if (record_bytes_ >= kRecordBytes) CO_RETURN_IF_ERROR(co_await append_record());
+    }
+    co_return Result<>();
+  }
+
+  Task<Result<>> append_record() {
+    if (!file_) {
+      CO_ASSIGN_OR_RETURN(file_, co_await SnapshotFile<SnapshotBatchRecord>::create(snapshot_, 0));
+    }
+    record_bytes_ = 0;
+    co_return co_await file_->append_record(std::exchange(record_, {}));
+  }
+
+  BackupContext& context_;
+  Snapshot& snapshot_;
+  const TableId table_id_;
+  const CleanupRule rule_;
+  std::optional<SnapshotFile<SnapshotBatchRecord>> file_;  // Created for the first record.
+  SnapshotBatchRecord record_;
+  size_t record_bytes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<>> save_unfinished_batches(BackupContext& context, Snapshot& snapshot) {
+  const Schema& saved_schema = snapshot.manifest.schema;
+  TableList logs = cql::list_batch_logs(saved_schema);
+  if (logs.empty()) co_return Result<>();
+  const auto metadata = context.get_services().cluster.get_metadata();
+  // A batch over several keyspaces may have only the record of another one.
+  for (const auto& log : cql::list_batch_logs(metadata->get_schema())) {
+    if (log->table_id != logs.front()->table_id) logs.push_back(log);
+  }
+  co_await run_on_all_cores([&, epoch = metadata->get_epoch()]() -> Task<> {
+    const BackupServices& services = context.get_services();
+    co_await services.cluster.wait_for_epoch(epoch, kNoDeadline);
+    co_await services.store.wait_for_accepted_writes();
+  });
+  BatchFileWriter writer(context, snapshot, *list_tables(saved_schema).front());
+  for (const auto& log : logs) {
+    for (const std::string& key : list_local_buckets(*metadata, *snapshot.manifest.origin, *log)) {
+      CO_RETURN_IF_ERROR(co_await writer.add_bucket({log->table_id, compute_token(key), key}));
+    }
+  }
+  co_return co_await writer.finish_file();
+}
+
+void register_saved_batch_handler(BackupContext& context, const DroppedTableService& service) {
+  context.get_services().rpc.register_call_handler<SavedBatchQuery>(
+      [&service](rpc::Endpoint, SavedBatchQuery query) -> Task<Result<bool>> {
+        co_return co_await service.wait_for_snapshot(query.table_id,
+                                                     get_monotonic_time() + kQueryTimeout / 2);
+      });
+}
+
+Task<Result<>> check_batches_are_saved(BackupContext& context, TableId table_id,
+                                       std::string log_keyspace, Token bucket_token) {
+  const BackupServices& services = context.get_services();
+  const auto metadata = services.cluster.get_metadata();
+  const auto replica_map = metadata->find_replica_map(log_keyspace);
+  if (replica_map == nullptr ||
+      !is_feature_enabled(metadata->get_schema(), Feature::backup_holds)) {
+    co_return Result<>();
+  }
+  struct GroupCounts {
+    size_t replica_count = 0;
+    size_t saved_count = 0;
+  };
+  // By datacenter, since a record may have only a LOCAL_QUORUM.
+  std::map<std::string, GroupCounts> groups;
+  const bool has_datacenters =
+      replica_map->get_settings().strategy == ReplicationStrategy::network_topology;
+  const auto query_replica = [&](NodeId id) -> Task<> {
+    const cluster::NodeInfo& node = metadata->get_node(id);
+    GroupCounts& group = groups[has_datacenters ? node.datacenter : std::string()];
+    ++group.replica_count;
+    if (id != metadata->get_local_node_id() && !services.cluster.is_node_up(id)) co_return;
+    const Result<bool> is_saved = co_await services.rpc.call(
+        node.get_endpoint(), SavedBatchQuery{table_id}, get_monotonic_time() + kQueryTimeout);
+    if (is_saved.value_or(false)) ++group.saved_count;
+  };
+  WaitGroup queries;
+  for (const NodeId id : replica_map->get_replicas(bucket_token)) queries.spawn(query_replica(id));
+  co_await queries.wait();
+  for (const auto& [datacenter, group] : groups) {
+    if (intersects_every_quorum(group.saved_count, group.replica_count)) continue;
+    co_return make_error(ErrorCode::not_ready,
+                         "a logged batch has written the dropped or truncated table id {}, whose "
+                         "snapshot only {} of {} replicas of its record have written; the admin "
+                         "command list-snapshots shows the pending ones",
+                         table_id, group.saved_count, group.replica_count);
+  }
+  co_return Result<>();
+}
+
+}  // namespace widecore::backup

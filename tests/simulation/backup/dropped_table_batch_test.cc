@@ -1,0 +1,231 @@
+// The snapshots of a dropped or truncated table hold each logged batch whole.
+#include <fmt/format.h>
+
+#include "backup/backup_context.h"
+#include "cluster/cluster_metadata.h"
+#include "protocol/request.h"
+#include "simulation/backup/backup_fixture.h"
+#include "simulation/framework/direct_request.h"
+
+namespace widecore::server {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr std::string_view kKeyspaceDefinition =
+    "WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}";
+
+// Each batch writes its number to `part_count_` partitions of ks.a, and to one of `other_table_`.
+class DroppedTableBatchTest : public BackupFixture {
+ protected:
+  static constexpr int kClientCount = 20;
+
+  DroppedTableBatchTest()
+      : BackupFixture(/*node_count=*/5, /*replication_factor=*/3, /*storage_memory_percent=*/50,
+                      /*core_count=*/2) {}
+
+  void SetUp() override {
+    BackupFixture::SetUp();
+    create_tables();
+    ASSERT_OK(send_query(make_batch()));
+  }
+  void create_tables() {
+    for (const std::string_view name : {"ks", "other"}) {
+      ASSERT_OK(send_query(
+          fmt::format("CREATE KEYSPACE IF NOT EXISTS {} {}", name, kKeyspaceDefinition)));
+    }
+    for (const std::string_view name : {"ks.a", "ks.b", "other.b"}) {
+      ASSERT_OK(send_query(
+          fmt::format("CREATE TABLE IF NOT EXISTS {} (k int PRIMARY KEY, number int)", name)));
+    }
+  }
+
+  std::string make_batch() {
+    const int number = ++batch_count_;
+    std::string text = "BEGIN BATCH ";
+    for (int index = 0; index < part_count_; ++index) {
+      text += fmt::format("INSERT INTO ks.a (k, number) VALUES ({}, {}); ", 1000 * number + index,
+                          number);
+    }
+    part_counts_[number] = part_count_ + (other_table_.empty() ? 0 : 1);
+    if (!other_table_.empty()) {
+      text += fmt::format("INSERT INTO {0} (k, number) VALUES ({1}, {1}); ", other_table_, number);
+    }
+    return text + "APPLY BATCH";
+  }
+  Task<bool> send_batch(size_t node) {
+    const std::string text = make_batch();
+    ByteBuffer frame;
+    protocol::append_request_frame(
+        frame, 0, protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+    const simulation::DirectReply reply = co_await simulation::send_direct_request(
+        cluster_.get_machine(node).get_address(), std::move(frame), 30s);
+    co_return reply.message.has_value();
+  }
+  // Returns the number of batches that have failed.
+  int execute_beside_batches(std::string_view statement) {
+    bool is_load_running = true;
+    int running_count = kClientCount;
+    int failure_count = 0;
+    const auto run_client = [&](int client) -> Task<> {
+      while (is_load_running) {
+        if (!co_await send_batch(client % cluster_.get_node_count())) ++failure_count;
+      }
+      --running_count;
+    };
+    for (int client = 0; client < kClientCount; ++client) {
+      cluster_.get_client_machine().spawn_task([&, client] { return run_client(client); });
+    }
+    const int total = batch_count_ + 3 * kClientCount;
+    EXPECT_TRUE(simulation_.run_until([&] { return batch_count_ >= total; }, 1min));
+    EXPECT_OK(send_query(statement));
+    is_load_running = false;
+    EXPECT_TRUE(simulation_.run_until([&] { return running_count == 0; }, 1min));
+    return failure_count;
+  }
+  // Kills node 4 between two groups of the writes of a batch that it coordinates.
+  void interrupt_batch() {
+    part_count_ = 600;
+    const double write_count = cluster_.read_metric(0, "widecore_storage_writes_total");
+    cluster_.get_client_machine().spawn_task([this]() -> Task<> { co_await send_batch(4); });
+    ASSERT_TRUE(simulation_.run_until(
+        [&] { return cluster_.read_metric(0, "widecore_storage_writes_total") > write_count + 10; },
+        1min));
+    cluster_.get_machine(4).kill_process();
+  }
+
+  std::string get_snapshot_name() const {
+    return fmt::format("dropped-ks-a-{}",
+                       get_metadata().get_schema().find_table("ks", "a")->table_id);
+  }
+  void restore_table(const std::string& snapshot_name) {
+    simulation_.run_for(20s);  // The replay has deleted the records by then.
+    create_tables();
+    run_on_all_nodes("restore", {{"name", snapshot_name}});
+    EXPECT_OK(run_command(0, "check-restore", {{"table", "ks.a"}}));
+  }
+  // Returns the number of rows of each batch.
+  std::map<int, int> count_parts() {
+    std::map<int, int> counts;
+    for (const std::string_view name : {"ks.a", "ks.b", "other.b"}) {
+      for (const std::string& row : select_rows(fmt::format("SELECT JSON number FROM {}", name))) {
+        ++counts[Json::parse(row).at("number").get<int>()];
+      }
+    }
+    return counts;
+  }
+  void expect_whole_batches() {
+    std::map<int, int> counts = count_parts();
+    EXPECT_THAT(counts, SizeIs(testing::Ge(2)));
+    std::erase_if(counts,
+                  [&](const auto& entry) { return entry.second == part_counts_.at(entry.first); });
+    EXPECT_THAT(counts, IsEmpty());
+  }
+  void undo_beside_batches(std::string_view statement) {
+    for (int round = 0; round < 3; ++round) {
+      const std::string name = get_snapshot_name();
+      execute_beside_batches(statement);
+      restore_table(name);
+      expect_whole_batches();
+    }
+  }
+
+  int part_count_ = 4;
+  std::string other_table_;
+  int batch_count_ = 0;
+  std::map<int, int> part_counts_;  // By batch number.
+};
+
+TEST_F(DroppedTableBatchTest, UndoneTruncateHasWholeBatches) {
+  undo_beside_batches("TRUNCATE ks.a");
+}
+
+TEST_F(DroppedTableBatchTest, UndoneDropHasTheBatchesOfASurvivingTable) {
+  other_table_ = "ks.b";
+  undo_beside_batches("DROP TABLE ks.a");
+}
+
+TEST_F(DroppedTableBatchTest, UndoneDropOfAKeyspaceHasWholeBatches) {
+  undo_beside_batches("DROP KEYSPACE ks");
+}
+
+TEST_F(DroppedTableBatchTest, UndoneDropOfAKeyspaceHasTheBatchesOfASurvivingOne) {
+  other_table_ = "other.b";
+  undo_beside_batches("DROP KEYSPACE ks");
+}
+
+TEST_F(DroppedTableBatchTest, UndoneDropHasTheBatchOfADeadCoordinator) {
+  const std::string name = get_snapshot_name();
+  ASSERT_NO_FATAL_FAILURE(interrupt_batch());
+  ASSERT_OK(send_query("DROP TABLE ks.a"));
+  simulation_.run_for(20s);
+  start_node(4);
+  restore_table(name);
+  expect_whole_batches();
+}
+
+TEST_F(DroppedTableBatchTest, RecordOutlastsTheDelayOfTheSnapshots) {
+  const std::string name = get_snapshot_name();
+  std::vector<Semaphore::Permit> permits(4);
+  for (size_t node = 0; node < permits.size(); ++node) {
+    simulation_.run_task(cluster_.get_machine(node), [&]() -> Task<> {
+      permits[node] =
+          co_await cluster_.get_node(node).get_backup_context().snapshot_mutex.acquire();
+    });
+  }
+  ASSERT_NO_FATAL_FAILURE(interrupt_batch());
+  ASSERT_OK(send_query("DROP TABLE ks.a"));
+  simulation_.run_for(40s);
+  for (size_t node = 0; node < permits.size(); ++node) {
+    simulation_.run_task(cluster_.get_machine(node), [&]() -> Task<> {
+      permits[node].release();
+      co_return;
+    });
+  }
+  simulation_.run_for(20s);
+  double replay_count = 0;
+  for (size_t node = 0; node < permits.size(); ++node) {
+    replay_count += cluster_.read_metric(node, "widecore_cql_replayed_batches_total");
+  }
+  EXPECT_GT(replay_count, 0);
+  start_node(4);
+  restore_table(name);
+  expect_whole_batches();
+}
+
+TEST_F(DroppedTableBatchTest, CompletedBatchRevivesNoDeletedRowAndDelaysNoErasure) {
+  const std::string name = get_snapshot_name();
+  execute_queries({"DELETE FROM ks.a WHERE k IN (1000, 1001, 1002, 1003)"});
+  simulation_.run_for(20s);
+  run_on_all_nodes("compact");
+  execute_queries({"TRUNCATE ks.a"});
+  run_on_all_nodes("erase-deleted-data");
+  restore_table(name);
+  EXPECT_THAT(count_parts(), IsEmpty());
+}
+
+TEST_F(DroppedTableBatchTest, ErasureNamesTheSnapshotWithAnUnfinishedBatch) {
+  const std::string name = get_snapshot_name();
+  ASSERT_NO_FATAL_FAILURE(interrupt_batch());
+  ASSERT_OK(send_query("DROP TABLE ks.a"));
+  start_node(4);
+  simulation_.run_for(20s);
+  std::string errors;
+  for (const size_t node : cluster_.list_active_nodes()) {
+    errors += get_command_error(node, "erase-deleted-data");
+  }
+  EXPECT_THAT(errors, HasSubstr("logged batches that were unfinished"));
+  run_on_all_nodes("delete-snapshot", {{"name", name}});
+  run_on_all_nodes("erase-deleted-data");
+}
+
+TEST_F(DroppedTableBatchTest, ChangesOfOtherTablesFailNoBatch) {
+  EXPECT_EQ(execute_beside_batches("TRUNCATE ks.b"), 0);
+  EXPECT_EQ(execute_beside_batches("ALTER TABLE ks.a ADD extra int"), 0);
+  expect_whole_batches();
+}
+
+}  // namespace
+}  // namespace widecore::server
