@@ -11,7 +11,7 @@ bool is_replica_absent(ErrorCode code) {
 
 void Quorum::record_failure(GroupIndex group, const Error& error) {
   if (group == kNoGroup) return;
-  ++groups_[group].failed;
+  update_groups(group, [](Group& counts) { ++counts.failed; });
   if (!cause_ || is_replica_absent(cause_->code) || error.code == ErrorCode::stale_metadata) {
     cause_ = error;
   }

@@ -11,12 +11,17 @@
 namespace widecore::replication {
 
 // Counts the answers of one round against a consistency level. Replicas form groups, each with its
-// own required count: one group per datacenter for EACH_QUORUM, and otherwise a single one.
+// own required count: one group per datacenter for EACH_QUORUM, and otherwise a single one. A write
+// to a moving range has those groups for each of its two placements.
 class Quorum {
  public:
   using GroupIndex = uint8_t;
   // The group of a replica whose answer does not count.
   static constexpr GroupIndex kNoGroup = UINT8_MAX;
+
+  // The group of a member that counts in both `first_group` and the next one. Only the functions
+  // for members accept it.
+  static GroupIndex make_group_pair(GroupIndex first_group) { return first_group | kPairFlag; }
 
   void reset(ConsistencyLevel consistency) {
     consistency_ = consistency;
@@ -30,24 +35,29 @@ class Quorum {
   }
   // Returns whether the group needed this member to reach its required count.
   bool add_member(GroupIndex group, bool is_live) {
-    if (group == kNoGroup) return false;
-    groups_[group].live += is_live;
-    return ++groups_[group].size <= groups_[group].required;
+    bool is_needed = false;
+    update_groups(group, [&](Group& counts) {
+      counts.live += is_live;
+      is_needed |= ++counts.size <= counts.required;
+    });
+    return is_needed;
   }
 
   // Moves a member into a new group that requires it, and returns that group.
   GroupIndex require_member(GroupIndex group) {
-    --groups_[group].required;
-    --groups_[group].size;
+    update_groups(group, [](Group& counts) {
+      --counts.required;
+      --counts.size;
+    });
     groups_.push_back({.required = 1, .size = 1, .live = 1});
     return static_cast<GroupIndex>(groups_.size() - 1);
   }
 
   void record_answer(GroupIndex group) {
-    if (group != kNoGroup) ++groups_[group].answered;
+    update_groups(group, [](Group& counts) { ++counts.answered; });
   }
   void retract_answer(GroupIndex group) {
-    if (group != kNoGroup) --groups_[group].answered;
+    update_groups(group, [](Group& counts) { --counts.answered; });
   }
   void record_failure(GroupIndex group, const Error& error);
 
@@ -89,6 +99,19 @@ class Quorum {
     bool is_reached() const { return answered >= required; }
     bool is_unreachable() const { return size - failed < required; }
   };
+
+  static constexpr GroupIndex kPairFlag = 0x80;
+
+  // Calls `update` for each group in which a member of `group` counts.
+  template <typename Update>
+  void update_groups(GroupIndex group, Update update) {
+    if (group < kPairFlag) [[likely]] {
+      update(groups_[group]);
+    } else if (group != kNoGroup) {
+      update(groups_[group - kPairFlag]);
+      update(groups_[group - kPairFlag + 1]);
+    }
+  }
 
   ConsistencyLevel consistency_ = ConsistencyLevel::one;
   absl::InlinedVector<Group, 2> groups_;

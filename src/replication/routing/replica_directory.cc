@@ -81,8 +81,32 @@ class JointQuorumPlanner {
         placements_{&replica_map, replica_map.get_next_placement()},
         token_(token) {}
 
-  // `plan` has its replicas and its empty groups. A replica that only one placement has raises the
-  // required count, so it is better left out if another replica is down.
+  // `plan` has its replicas and its empty groups. Replaces each group by one for each placement.
+  void count_placements_separately(ConsistencyLevel consistency, ReplicaPlan& plan) const {
+    const Quorum current = plan.quorum;
+    Quorum next;
+    std::ignore = add_groups(placements_[1]->get_settings(), metadata_.get_local_node().datacenter,
+                             consistency, Operation::write, next);
+    plan.quorum.reset(consistency);
+    for (Quorum::GroupIndex group = 0; group < current.get_group_count(); ++group) {
+      plan.quorum.add_group(current.get_missing_count(group));
+      plan.quorum.add_group(group < next.get_group_count() ? next.get_missing_count(group) : 0);
+    }
+    for (PlannedReplica& replica : plan.replicas) {
+      if (!replica.is_live) replica.group = Quorum::kNoGroup;
+      if (replica.group == Quorum::kNoGroup) continue;
+      const auto current_group = static_cast<Quorum::GroupIndex>(2 * replica.group);
+      if (is_in_both_placements(replica.node)) {
+        replica.group = Quorum::make_group_pair(current_group);
+      } else {
+        replica.group = current_group + (is_replica(*placements_[0], replica.node) ? 0 : 1);
+      }
+      replica.is_preferred = plan.quorum.add_member(replica.group, /*is_live=*/true);
+    }
+  }
+
+  // The same for a read, whose round needs each replica in one group. A replica that only one
+  // placement has raises the required count, so it is better left out if another replica is down.
   void require_both_quorums(ConsistencyLevel consistency, Operation operation,
                             ReplicaPlan& plan) const {
     ReplicaPlan common_plan = plan;
@@ -233,8 +257,12 @@ Result<> ReplicaDirectory::plan_request(const ReplicaMap& replica_map, Token tok
     if (!is_joint) target.is_preferred = plan.quorum.add_member(target.group, target.is_live);
   }
   if (is_joint) [[unlikely]] {
-    JointQuorumPlanner(metadata, replica_map, token)
-        .require_both_quorums(consistency, operation, plan);
+    const JointQuorumPlanner planner(metadata, replica_map, token);
+    if (operation == Operation::write) {
+      planner.count_placements_separately(consistency, plan);
+    } else {
+      planner.require_both_quorums(consistency, operation, plan);
+    }
   }
   if (!plan.quorum.is_available()) return std::unexpected(plan.quorum.describe_unavailability());
   return {};

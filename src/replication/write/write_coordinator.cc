@@ -231,8 +231,8 @@ Task<Result<>> WriteCoordinator::store_repaired_mutation(Mutation mutation, Muta
   plan.quorum.reset(ConsistencyLevel::one);
   plan.quorum.add_group(1);
   plan.quorum.add_member(0, /*is_live=*/true);
-  for (size_t index = 1; index < plan.replicas.size(); ++index)
-    plan.replicas[index].group = Quorum::kNoGroup;
+  for (PlannedReplica& replica : plan.replicas) replica.group = Quorum::kNoGroup;
+  plan.replicas.front().group = 0;
   const Semaphore::Permit permit =
       co_await rounds_.acquire_memory(key.bytes.size() + mutation.partition.size(), kNoDeadline);
   co_await store_.wait_for_queue_space();
