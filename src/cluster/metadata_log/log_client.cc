@@ -250,7 +250,7 @@ Task<bool> LogClient::try_relayed_barrier() {
         RelayedRequest<BarrierRequest>{voter.address, {replica_.get_epoch()}, voter.host_id},
         timeout);
     if (!update) continue;
-    last_leader_ = voter;
+    if (!leader_route_ || leader_route_->voter != voter) leader_route_ = Route{voter};
     replica_.apply_update(std::move(*update));
     co_return true;
   }
@@ -304,7 +304,7 @@ std::vector<rpc::Endpoint> LogClient::list_voters() const {
   for (const raft::ServerId voter : replica_.get_state().voters) {
     const NodeInfo* node = replica_.get_topology().find_node_by_incarnation(voter);
     if (node == nullptr) continue;
-    int rank = node->get_endpoint() == last_leader_ ? 1 : 2;
+    int rank = leader_route_ && node->get_endpoint() == leader_route_->voter ? 1 : 2;
     if (voter == raft_.get_server().get_leader()) rank = 0;
     if (!failure_detector_.is_node_up(node->id)) rank = 3;
     ranked_voters.emplace_back(rank, node->get_endpoint());
@@ -315,36 +315,78 @@ std::vector<rpc::Endpoint> LogClient::list_voters() const {
 }
 
 template <typename Request>
+Task<Result<LogUpdate>> LogClient::call_route(Route route, Request request,
+                                              MonotonicTime deadline) {
+  const Duration timeout = std::min(deadline - get_monotonic_time(), RaftDriver::kRequestTimeout);
+  if (timeout <= Duration::zero()) co_return make_error(ErrorCode::timeout, "the deadline passed");
+  request.known_epoch = replica_.get_epoch();
+  const rpc::Endpoint& voter = route.voter;
+  Result<LogUpdate> update = co_await (
+      route.relay
+          ? transport_.call(*route.relay,
+                            RelayedRequest<Request>{voter.address, request, voter.host_id}, timeout)
+          : transport_.call(voter, request, timeout));
+  leader_route_ = update ? std::optional(route) : std::nullopt;
+  co_return update;
+}
+
+template <typename Request>
 Task<std::optional<LogUpdate>> LogClient::call_voters(Request request, MonotonicTime deadline) {
-  std::vector<rpc::Endpoint> targets = list_voters();
-  const size_t voter_count = targets.size();
+  if (leader_route_ && leader_route_->relay && is_member_up(*leader_route_->relay) &&
+      is_member_up(leader_route_->voter)) {
+    Result<LogUpdate> update = co_await call_route(*leader_route_, request, deadline);
+    if (update) co_return std::move(*update);
+  }
+  std::vector<rpc::Endpoint> unreachable_voters;
   std::vector<rpc::Endpoint> relays;
-  for (size_t index = 0; index < (relays.empty() ? voter_count : targets.size()); ++index) {
-    const Duration timeout = std::min(deadline - get_monotonic_time(), RaftDriver::kRequestTimeout);
-    if (timeout <= Duration::zero()) break;
-    const rpc::Endpoint target = targets[index];
-    const bool is_direct = index < voter_count;
-    request.known_epoch = replica_.get_epoch();
-    Result<LogUpdate> update = co_await (
-        is_direct ? transport_.call(target, request, timeout)
-                  : transport_.call(
-                        relays[get_random().draw_below(relays.size())],
-                        RelayedRequest<Request>{target.address, request, target.host_id}, timeout));
-    if (update) {
-      last_leader_ = target;
-      co_return std::move(*update);
-    }
-    last_leader_.reset();
-    if (!is_direct || transport_.is_local(target)) continue;
+  for (const rpc::Endpoint& voter : list_voters()) {
+    Result<LogUpdate> update = co_await call_route({voter}, request, deadline);
+    if (update) co_return std::move(*update);
+    if (transport_.is_local(voter)) continue;
     const ErrorCode code = update.error().code;
     if (code != ErrorCode::connection_failed && code != ErrorCode::timeout) {
-      relays.push_back(target);
-    } else if (const NodeInfo* node = replica_.get_topology().find_node_by_host_id(target.host_id);
-               node != nullptr && failure_detector_.is_node_up(node->id)) {
-      targets.push_back(target);
+      relays.push_back(voter);
+    } else if (is_member_up(voter)) {
+      unreachable_voters.push_back(voter);
     }
   }
-  co_return std::nullopt;
+  if (relays.empty() || unreachable_voters.empty()) co_return std::nullopt;
+  const std::optional<Route> route =
+      co_await find_relayed_route(unreachable_voters, relays, deadline);
+  if (!route) co_return std::nullopt;
+  Result<LogUpdate> update = co_await call_route(*route, request, deadline);
+  co_return update ? std::optional(std::move(*update)) : std::nullopt;
+}
+
+// The probes are barriers, which have no effect if they complete after the return.
+Task<std::optional<LogClient::Route>> LogClient::find_relayed_route(
+    std::vector<rpc::Endpoint> voters, std::vector<rpc::Endpoint> relays, MonotonicTime deadline) {
+  struct Probes {
+    size_t pending_count = 0;
+    std::optional<Route> route;
+    Event completion;
+  };
+  const auto probe_route = [](LogClient& client, Route route,
+                              std::shared_ptr<Probes> probes) -> Task<> {
+    const RelayedRequest<BarrierRequest> request{
+        route.voter.address, {client.replica_.get_epoch()}, route.voter.host_id};
+    if (co_await client.transport_.call(*route.relay, request, RaftDriver::kRequestTimeout)) {
+      probes->route = route;
+    }
+    if (--probes->pending_count == 0 || probes->route) probes->completion.set();
+  };
+  const auto probes = std::make_shared<Probes>();
+  probes->pending_count = voters.size() * relays.size();
+  for (const rpc::Endpoint& voter : voters) {
+    for (const rpc::Endpoint& relay : relays) spawn(probe_route(*this, {voter, relay}, probes));
+  }
+  std::ignore = co_await probes->completion.wait_until(deadline);
+  co_return probes->route;
+}
+
+bool LogClient::is_member_up(const rpc::Endpoint& endpoint) const {
+  const NodeInfo* node = replica_.get_topology().find_node_by_host_id(endpoint.host_id);
+  return node != nullptr && failure_detector_.is_node_up(node->id);
 }
 
 template <typename Request>
@@ -409,6 +451,8 @@ Task<> LogClient::try_raise_feature_level() {
   if (!co_await start_type_history()) co_return;
   const std::shared_ptr<const Topology> topology = state.topology;
   for (const NodeInfo& node : topology->nodes) {
+    // A cancellation returns a node that is being removed, and its version is unknown.
+    if (node.state == MemberState::removing) co_return;
     if (!node.is_participant()) continue;
     if (!failure_detector_.is_node_up(node.id)) co_return;
     const Result<uint16_t> level = co_await transport_.call(

@@ -40,6 +40,11 @@ class LogClient {
   // Runs just before a change is evaluated and proposed. Its error ends the attempt.
   using ProposalCheck = std::function<Task<Result<>>()>;
 
+  struct Route {
+    rpc::Endpoint voter;
+    std::optional<rpc::Endpoint> relay{};  // Unset for a direct call.
+  };
+
   // Tries the voters in turn until one, the leader, answers `request`, and applies its answer.
   template <typename Request>
   Task<Result<>> call_leader(Request request, MonotonicTime deadline);
@@ -47,6 +52,14 @@ class LogClient {
   // one that has refused.
   template <typename Request>
   Task<std::optional<LogUpdate>> call_voters(Request request, MonotonicTime deadline);
+  // Sets `leader_route_` to `route` if the call succeeds, and resets it otherwise.
+  template <typename Request>
+  Task<Result<LogUpdate>> call_route(Route route, Request request, MonotonicTime deadline);
+  // Probes all `voters` through all `relays` concurrently, and returns a route to the leader.
+  Task<std::optional<Route>> find_relayed_route(std::vector<rpc::Endpoint> voters,
+                                                std::vector<rpc::Endpoint> relays,
+                                                MonotonicTime deadline);
+  bool is_member_up(const rpc::Endpoint& endpoint) const;
   template <typename Request>
   void register_relay_handler();
   Task<> run_registration_loop();
@@ -83,7 +96,7 @@ class LogClient {
   FailureDetector& failure_detector_;
   CorePublisher& publisher_;
   SchemaBarrier schema_barrier_{transport_, replica_, failure_detector_};
-  std::optional<rpc::Endpoint> last_leader_;
+  std::optional<Route> leader_route_;  // Of the last call, if that succeeded.
   // By the local epoch at its end, the start of the latest barrier.
   std::map<MetadataEpoch, MonotonicTime> barrier_start_times_;
   DiscardTimeline discard_timeline_;
