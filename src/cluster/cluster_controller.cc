@@ -14,6 +14,7 @@ namespace widecore::cluster {
 namespace {
 
 constexpr Duration kVoterWaitTimeout = 3s;
+constexpr Duration kUnsavedMetadataFetchTimeout = 3s;
 // Matches no claim, so that the node makes one.
 constexpr uint64_t kPendingClaimVersion = UINT64_MAX;
 
@@ -143,6 +144,12 @@ Task<Result<>> ClusterController::start(std::vector<ClusterService*> services_by
                              local_node.machine_fingerprint));
   // A node that missed a DROP or a TRUNCATE should not serve before it has what its peers have.
   co_await member_->replica.wait_for_requested_epoch();
+  // The last process may have acted on metadata that it had not saved.
+  if (!co_await member_->replica.wait_until_published(
+          MetadataEpoch(get_position_evidence().min_metadata_epoch),
+          get_monotonic_time() + kUnsavedMetadataFetchTimeout)) {
+    invalidate_position_file();
+  }
   while (is_metadata_outdated && !co_await member_->log_client.catch_up_with_log()) {
     log_warning("waiting for the metadata quorum, because the local metadata was lost");
   }

@@ -26,6 +26,10 @@ constexpr size_t kLineageIdIndex = 5;
 constexpr size_t kLineageStartIndex = 6;
 constexpr size_t kUnsyncedWriteCountIndex = 7;
 
+// Set in `unsaved_state_mask` while `unsaved_metadata_epoch` applies. Release 0.4.0 lacks that
+// word, and invalidates a file with this bit.
+constexpr uint64_t kUnsavedEpochBit = uint64_t{1} << 63;
+
 // A process may be killed between any two stores, so their order matters.
 using Word = std::atomic<uint64_t>;
 // By ReplacementStep: the last contents that have completed it. The disk may have any of them.
@@ -40,12 +44,21 @@ struct Contents {
   Word is_raft_state_verified;
   Word boot_count;
   std::array<Word, kMaxBootCount> boot_ids;  // A ring buffer.
+  Word unsaved_metadata_epoch;               // It occupies what was padding in release 0.4.0.
   // By core and StorePosition. Each core has its own cache line.
   alignas(64) std::array<std::array<Word, 8>, kMaxCoreCount> store_positions;
   std::array<FileHashes, kMaxFileCount> file_hashes;
   Word span_byte_count;  // 0 stands for all spans.
   std::array<char, kMaxSpanBytes> span_bytes;
 };
+
+static_assert(offsetof(Contents, store_positions) == 320);
+
+uint64_t get_unsaved_epoch(const Contents& contents) {
+  return (contents.unsaved_state_mask & kUnsavedEpochBit) != 0
+             ? contents.unsaved_metadata_epoch.load()
+             : 0;
+}
 
 Task<Result<uint64_t>> hash_sealed_file(std::string path) {
   const Result<ByteBuffer> contents = co_await read_whole_file(path);
@@ -92,8 +105,11 @@ class PositionFile {
         contents.has_unhandled_rollback = 0;
       }
     }
-    if (!has_same_files || contents.unsaved_state_mask != 0) invalidate();
-    contents.unsaved_state_mask = 0;
+    if (!has_same_files || (contents.unsaved_state_mask & ~kUnsavedEpochBit) != 0) {
+      invalidate();
+      contents.unsaved_state_mask = 0;
+    }
+    min_metadata_epoch_ = get_unsaved_epoch(contents);
     for (auto& words : contents.store_positions) {
       if (words[kUnsyncedWriteCountIndex] != 0) words[kLineageIdIndex] = 0;
       words[kUnsyncedWriteCountIndex] = 0;
@@ -136,7 +152,7 @@ class PositionFile {
     if (is_rolled_back_) return {.verdict = PositionVerdict::rolled_back};
     if (!is_valid_) return {};
     return {PositionVerdict::valid, std::optional<ByteBuffer>(inherited_spans_),
-            was_raft_state_verified_};
+            was_raft_state_verified_, min_metadata_epoch_};
   }
 
   FileHashes* find_file_hashes(const std::string& path) {
@@ -163,6 +179,7 @@ class PositionFile {
   const PositionFileOptions options_;
   std::optional<std::string> inherited_spans_;
   bool was_raft_state_verified_ = false;
+  uint64_t min_metadata_epoch_ = 0;
   std::atomic<bool> is_valid_ = true;
   std::atomic<bool> is_rolled_back_ = false;
 };
@@ -233,6 +250,19 @@ void record_unsaved_state(UnsavedState kind, bool is_unsaved) {
   const uint64_t bit = uint64_t{1} << std::to_underlying(kind);
   Word& mask = file->contents.unsaved_state_mask;
   mask = is_unsaved ? mask | bit : mask & ~bit;
+}
+
+void record_unsaved_metadata_epoch(uint64_t epoch) {
+  PositionFile* const file = find_position_file();
+  if (file == nullptr) return;
+  file->contents.unsaved_metadata_epoch = std::max(epoch, get_unsaved_epoch(file->contents));
+  file->contents.unsaved_state_mask |= kUnsavedEpochBit;
+}
+
+void record_saved_metadata_epoch(uint64_t epoch) {
+  PositionFile* const file = find_position_file();
+  if (file == nullptr || epoch < get_unsaved_epoch(file->contents)) return;
+  file->contents.unsaved_state_mask &= ~kUnsavedEpochBit;
 }
 
 void check_store_position(StorePosition kind, uint64_t value, bool is_damaged) {

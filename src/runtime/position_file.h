@@ -29,6 +29,8 @@ struct PositionEvidence {
   std::optional<ByteBuffer> unverified_spans;
   // True only if `valid`: record_raft_state_verified() was called.
   bool is_raft_state_verified = false;
+  // The verdict `valid` holds only for a process that has the metadata of this epoch.
+  uint64_t min_metadata_epoch = 0;
 };
 
 struct PositionFileOptions {
@@ -59,9 +61,13 @@ void record_unverified_spans(Bytes serialized_spans);
 void record_raft_state_verified();
 
 // What a process may act on before it is on disk.
-enum class UnsavedState : uint8_t { loss, metadata };
+enum class UnsavedState : uint8_t { loss, address_claims };
 // If the process ends while any kind is unsaved, the next verdict is not `valid`. Core 0 only.
 void record_unsaved_state(UnsavedState kind, bool is_unsaved);
+// Call the first before acting on metadata that is not on disk. It raises the `min_metadata_epoch`
+// of the next processes until the second is called with at least that `epoch`. Core 0 only.
+void record_unsaved_metadata_epoch(uint64_t epoch);
+void record_saved_metadata_epoch(uint64_t epoch);
 
 // Numbers of each core's store that never decrease.
 enum class StorePosition : uint8_t { log_sequence, manifest_sequence };

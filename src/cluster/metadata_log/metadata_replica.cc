@@ -211,7 +211,10 @@ Task<Result<>> MetadataReplica::save_newest_state() {
   saved_epoch_ = state.epoch;
   saved_address_revision_ = address_revision;
   saved_change_count_ = state.schema->change_count;
-  if (is_state_saved()) record_unsaved_state(UnsavedState::metadata, false);
+  record_saved_metadata_epoch(saved_epoch_.get_value());
+  if (saved_address_revision_ == address_revision_) {
+    record_unsaved_state(UnsavedState::address_claims, false);
+  }
   co_return Result<>();
 }
 
@@ -248,7 +251,12 @@ Task<std::shared_ptr<const Publication>> MetadataReplica::prepare_publication() 
   while (!is_saved()) {
     if (!co_await epoch_changed_.wait_until(deadline)) break;
   }
-  if (!is_saved()) record_unsaved_state(UnsavedState::metadata, true);
+  if (const MetadataEpoch epoch = publication->state.epoch; saved_epoch_ < epoch) {
+    record_unsaved_metadata_epoch(epoch.get_value());
+  }
+  if (saved_address_revision_ < publication->address_revision) {
+    record_unsaved_state(UnsavedState::address_claims, true);
+  }
   co_return publication;
 }
 

@@ -66,10 +66,24 @@ TEST_F(PositionEvidenceTest, SpansThatDoNotFitCountAsAllSpans) {
 TEST_F(PositionEvidenceTest, UnsavedStateInvalidatesTheFile) {
   simulation_.run_task(machine_, [] {
     record_unsaved_state(UnsavedState::loss, true);
-    record_unsaved_state(UnsavedState::metadata, true);
+    record_unsaved_state(UnsavedState::address_claims, true);
     record_unsaved_state(UnsavedState::loss, false);
   });
   expect_invalidation(PositionVerdict::absent);
+}
+
+TEST_F(PositionEvidenceTest, UnsavedMetadataEpochIsRequiredUntilItIsSaved) {
+  simulation_.run_task(machine_, [] { record_unsaved_metadata_epoch(7); });
+  EXPECT_EQ(restart_process().min_metadata_epoch, 7);
+  simulation_.run_task(machine_, [] {
+    record_unsaved_metadata_epoch(6);
+    record_saved_metadata_epoch(6);
+  });
+  const PositionEvidence evidence = restart_process();
+  EXPECT_EQ(evidence.verdict, PositionVerdict::valid);
+  EXPECT_EQ(evidence.min_metadata_epoch, 7);
+  simulation_.run_task(machine_, [] { record_saved_metadata_epoch(7); });
+  EXPECT_EQ(restart_process().min_metadata_epoch, 0);
 }
 
 TEST_F(PositionEvidenceTest, AnotherFingerprintInvalidatesTheFile) {
