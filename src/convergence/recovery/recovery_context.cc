@@ -167,6 +167,7 @@ void RecoveryContext::add_total_loss(bool is_damaged, std::string_view reason) {
   total_losses_.increment();
   has_total_loss_ = true;
   is_total_loss_pending = true;
+  peers_observed_since_loss.clear();
   add_loss_on_all_cores({.is_damaged = is_damaged});
 }
 

@@ -135,6 +135,8 @@ class RecoveryContext {
   bool is_schema_confirmed = false;
   // Set from add_total_loss() until no loss remains.
   bool is_total_loss_pending = false;
+  // The peers that the Witness has observed with a verified disk since add_total_loss().
+  std::set<NodeId> peers_observed_since_loss;
   Event has_new_losses;
   // Why the last round of the RangeRebuilder left losses.
   std::string rebuild_wait_reason;

@@ -41,9 +41,12 @@ bool VerificationEvidence::covers_span(const cluster::ClusterMetadata& metadata,
       (!has_total_loss && !untrusted_spans.overlaps_span(part.table_id, part.span))) {
     return true;
   }
-  // One replica must have compared the disk with its purge state.
+  // One replica must have compared the disk with its purge state. Waivers for all of them replace
+  // that: a round purges only tombstones that each has, and none is exchanged after an exclusion.
   const auto has_answered = [&](NodeId peer) { return witnesses.contains(peer); };
-  if (!part.other_replicas.empty() && std::ranges::none_of(part.other_replicas, has_answered)) {
+  const auto has_valid_waiver = [&](NodeId peer) { return !has_total_loss && is_waived(peer); };
+  if (std::ranges::none_of(part.other_replicas, has_answered) &&
+      !std::ranges::all_of(part.other_replicas, has_valid_waiver)) {
     return false;
   }
   if (is_first_boot || has_total_loss) return true;

@@ -35,9 +35,15 @@ bool has_unchecked_span(const RecoveryContext& context, NodeId peer) {
                              });
 }
 
-// A loss may have removed the delivered writes.
+// Whether the local log can relay to `peer` the writes of other replicas. A rebuild copies data
+// without logging it, so the witnessed position of `peer` must include all writes before the loss.
+bool can_relay_writes(const RecoveryContext& context, NodeId peer) {
+  return context.state.losses.empty() &&
+         (!context.has_total_loss() || context.peers_observed_since_loss.contains(peer));
+}
+
 std::map<Exclusion, Waiver> list_waivers(const RecoveryContext& context, NodeId peer) {
-  if (context.has_total_loss() || !context.state.losses.empty()) return {};
+  if (!can_relay_writes(context, peer)) return {};
   std::map<Exclusion, Waiver> waivers = context.state.waivers;
   std::erase_if(waivers, [&](const auto& entry) { return entry.first.node != peer; });
   return waivers;
@@ -185,6 +191,7 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
   PeerState& state = peers_[peer];
   const Semaphore::Permit permit = co_await state.observation_mutex.acquire();
   const std::optional<DiskPosition> last_position = find_witnessed_position(peer);
+  const bool follows_total_loss = context_.has_total_loss();
   Result<ObservationResponse> response = co_await request_position(peer);
   if (!response && !state.first_failure_time) state.first_failure_time = get_monotonic_time();
   CO_ASSIGN_OR_RETURN(const ObservationResponse position, std::move(response));
@@ -211,6 +218,8 @@ Task<Result<>> Witness::record_observation(NodeId peer, std::shared_ptr<const Cu
   if (context_.state.reobserved_peers && !position.is_unverified) {
     context_.state.reobserved_peers->insert(peer);
   }
+  if (follows_total_loss && !position.is_unverified)
+    context_.peers_observed_since_loss.insert(peer);
   // Only with a peer can this node complete a quorum write that the others miss.
   for (const NodeId neighbor : neighbors_) {
     if (is_peer_absent(neighbor)) context_.active_witnesses[neighbor] = {};
@@ -381,8 +390,7 @@ Task<Result<WitnessReport>> Witness::handle_report(WitnessReportRequest request)
   CO_RETURN_IF_ERROR(
       context_.check_sender(request.cluster_id, std::max(request.peer, request.source)));
   if (request.source != context_.get_metadata()->get_local_node_id()) {
-    // A copied range is in no log, so this node could not have relayed its writes.
-    if (context_.has_total_loss() || !context_.state.losses.empty()) {
+    if (!can_relay_writes(context_, request.peer)) {
       co_return make_error(ErrorCode::not_ready, "the relay has lost data");
     }
     co_return co_await context_.call_node(request.source, request, kObservationTimeout);

@@ -122,6 +122,37 @@ TEST_F(WaiverTest, SuspendedNodeReturnsBesideAReplicaThatHasDeliveredItsWrites) 
   expect_service(2);
 }
 
+TEST_F(WaiverTest, RebuiltReplicaRelaysDeliveredWrites) {
+  machines_[kThird]->cut_power();
+  machines_[kThird]->get_disk().wipe_contents();
+  start_node(kThird);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kThird));
+  simulation_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kRebooted));
+  write_all_keys(2, kAbsent);
+  machines_[kAbsent]->cut_power();
+  start_node(kRebooted);
+  expect_service(2);
+}
+
+// The rebuild gives kThird the write without a log record, and it last observed kRebooted earlier.
+TEST_F(WaiverTest, ReplicaThatWasRolledBackDuringTheSuspensionRelaysNoWrites) {
+  const auto third_disk = machines_[kThird]->get_disk().take_snapshot();
+  simulation_.run_for(5s);
+  const auto rebooted_disk = copy_disk();
+  ASSERT_OK(write_partition(kAbsent, 0, make_partition(0, 2), ConsistencyLevel::all));
+  simulation_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kRebooted));
+  restore_disk(kThird, third_disk, /*keeps_position_file=*/true);
+  start_node(kThird);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kThird));
+  simulation_.run_for(20s);
+  machines_[kAbsent]->cut_power();
+  reboot_from_copy(rebooted_disk);
+  simulation_.run_for(2min);
+  EXPECT_FALSE(has_recovered(kRebooted));
+}
+
 TEST_F(WaiverTest, DeliveryEndsWithItsSuspension) {
   ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kRebooted));
   start_node(kRebooted);
@@ -249,6 +280,32 @@ TEST_F(WaiverTest, RepairOutlastsASuspensionAndAResumption) {
   ASSERT_FALSE(outcome);
   ASSERT_TRUE(simulation_.run_until([&] { return outcome.has_value(); }, 2min));
   EXPECT_OK(*outcome);
+}
+
+// kRebooted and kAbsent are the only replicas.
+class TwoReplicaWaiverTest : public WaiverTest {
+ protected:
+  void SetUp() override {
+    start_datacenters(5, 2, make_settings(0, 2));
+    write_all_keys(1, kRebooted);
+    simulation_.run_for(5s);
+  }
+};
+
+TEST_F(TwoReplicaWaiverTest, NodeServesAfterARebootBesideTheSuspendedReplica) {
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  reboot_from_copy(copy_disk());
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRebooted));
+  EXPECT_EQ(count_failed_reads(kRebooted, ConsistencyLevel::one, 1), 0);
+}
+
+TEST_F(TwoReplicaWaiverTest, DiskFromBeforeTheWaiverServesNoReads) {
+  const auto snapshot = copy_disk();
+  ASSERT_OK(write_partition(kAbsent, 0, make_partition(0, 2)));
+  ASSERT_NO_FATAL_FAILURE(stop_until_suspended(kAbsent));
+  reboot_from_copy(snapshot);
+  simulation_.run_for(2min);
+  EXPECT_FALSE(read_partition(kRebooted, 0, ConsistencyLevel::one));
 }
 
 // A node joins beside a dead one, and does not complete its first comparison with kThird.
