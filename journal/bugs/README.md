@@ -247,7 +247,9 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A superseded disk with a damaged identity file became the member again](metadata/superseded-disk-with-damaged-identity.md)
 - [A node with another sharding was admitted before it was refused](metadata/admitted-with-other-sharding.md)
 - [No node starts once every running node has lost its metadata file](metadata/all-nodes-without-metadata.md)
+- [A broken link between two racks failed schema changes](metadata/broken-rack-link-fails-schema-changes.md)
 - [A cancelled removal had already ended the waits for the node](metadata/cancelled-removal-ends-waits.md)
+- [A cancelled replacement left the feature level raised](metadata/cancelled-replacement-raises-feature-level.md)
 - [A copied data directory formed a second quorum](metadata/copy-second-quorum.md)
 - [A cut-off node made gocql drop the healthy nodes](metadata/cut-off-node-reports-peers-down.md)
 - [Emptied seeds founded a second cluster](metadata/emptied-seeds-found-a-second-cluster.md)
@@ -261,6 +263,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Moved nodes recommended a removal that none of them accepted](metadata/moved-survivors-refuse-removal.md)
 - [Cloned nodes and their originals kept serving after the partition](metadata/originals-keep-serving-beside-their-copies.md)
 - [Removed nodes delayed the end of a partition](metadata/probes-of-removed-nodes.md)
+- [A reboot beside two suspended voters lost the metadata quorum](metadata/reboot-beside-two-suspended-voters.md)
 - [A quorum recovery gave contradictory advice about a member with an earlier release](metadata/recovery-advice-for-an-old-member.md)
 - [A refused removal ended the wait for the node](metadata/refused-removal-ends-wait.md)
 - [Waiting voters could not commit the removal that their status recommended](metadata/removal-after-interrupted-promotion.md)
@@ -271,6 +274,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An empty successor formed a second quorum](metadata/successor-second-quorum.md)
 - [A new node took the identity of a member by its address](metadata/takeover-by-address.md)
 - [An uncommitted removal cannot be repeated beside a moved node](metadata/uncommitted-removal-beside-moved-node.md)
+- [Uneven racks turned suspension off](metadata/uneven-racks-suspend-none.md)
 - [One unresolvable seed stopped a new node](metadata/unresolvable-seed.md)
 - [A cancelled replacement got a vote](metadata/vote-after-cancellation.md)
 
@@ -392,9 +396,11 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An old disk that returned during a topology change revived deleted rows](recovery/old-disk-regains-a-range.md)
 - [An old disk that started with a slow clock discarded later writes](recovery/old-disk-with-slow-clock-discards-later-writes.md)
 - [The old machine serves stale reads after a confirmed move](recovery/old-machine-after-a-confirmed-move.md)
+- [A planned reboot waited for a dead neighbor](recovery/planned-reboot-is-not-suspended.md)
 - [A restarted node waits for a frozen source of dropped writes](recovery/pull-awaits-down-source.md)
 - [A decommission held core 0 of each gaining node for seconds](recovery/quadratic-loss-list.md)
 - [A rebuild ignored a replica whose removal was then cancelled](recovery/rebuild-during-cancelled-removal.md)
+- [A rebuilt node relayed no writes until its next start](recovery/rebuilt-node-relays-nothing.md)
 - [A replica with a corrupt block and a damaged one waited for each other](recovery/redundant-loss-waits-for-damaged-replica.md)
 - [A replaced machine took its identity back](recovery/replaced-machine-takes-identity-back.md)
 - [Beside a dead node, a crash just after a partition blocks the restart](recovery/restart-after-partition-waits.md)
@@ -407,7 +413,9 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A recovery after a suspension is slow, and reported an outdated wait reason](recovery/slow-recovery-after-a-suspension.md)
 - [One core's stalled log stops the observations of a restarted peer](recovery/stalled-log-stops-observations.md)
 - [A witness with a stalled disk passes a rollback of the last second](recovery/stalled-witness-passes-rollback.md)
+- [With two replicas, a waiver did not end the wait after a reboot](recovery/two-replicas-need-a-live-witness.md)
 - [A witness that was up but could not replay kept a restarted node from serving](recovery/unreachable-witness-blocks-restart.md)
+- [A kill during a schema change counted as a reboot](recovery/unsaved-metadata-invalidates-position-file.md)
 - [During an upgrade, the rebuild of an old disk discarded later writes](recovery/upgraded-old-disk-backdates-writes.md)
 - [The waiver of a joined node came too late or too early](recovery/waiver-of-a-joined-node.md)
 - [A witness that cannot read its log keeps a restarted peer from serving](recovery/witness-cannot-read-log.md)
@@ -524,7 +532,10 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A node without a link to the leader was not admitted](topology/join-without-leader-link.md)
 - [A keyspace without replicas could not get new ones](topology/keyspace-without-replicas.md)
 - [A dropped keyspace's missed ranges were applied to a new one](topology/missed-ranges-of-dropped-keyspace.md)
+- [A node that died during a join was not suspended](topology/no-suspension-during-join.md)
 - [A topology change reported a wait that had ended](topology/outdated-transition-wait-reason.md)
+- [A cut-off datacenter stopped serving when its link returned](topology/partitioned-datacenter-is-suspended.md)
+- [A rack fault during a join failed QUORUM writes](topology/rack-fault-during-join.md)
 - [Replicas and the query disagreed on which rows are live](topology/residual-rows.md)
 - [A topology change turned a lost range into missing rows](topology/topology-change-hides-loss.md)
 - [A write that spanned the admission of a node timed out](topology/write-times-out-during-join.md)

@@ -43,6 +43,7 @@ enum class Feature : uint8_t {
   counter_restores = 6,
   backup_holds = 6,
   restore_claims = 6,
+  blocking_suspensions = 6,
 };
 
 inline constexpr uint16_t kLatestFeatureLevel = 6;

@@ -1,4 +1,4 @@
-"""Open bugs: the cluster suspends a down node never or too late."""
+"""The cluster suspends a down node in time, whatever its racks and its topology changes."""
 
 import time
 from collections.abc import Callable
@@ -14,7 +14,7 @@ from harness.cluster import (
     wait_for_voters,
     wait_until,
 )
-from harness.known_issues import assert_promise_within, expect_failure
+from harness.known_issues import assert_promise_within
 from harness.queries import LONG_TIMEOUTS, create_tables
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
@@ -26,7 +26,6 @@ TABLE = "t (k int PRIMARY KEY)"
 SUSPENSION_TIMEOUT_S = 20
 
 
-@expect_failure("suspension needs five voters, and uneven racks get three")
 def test_five_nodes_in_uneven_racks_suspend_a_dead_one(start_cluster: StartCluster) -> None:
     cluster = start_cluster(ClusterOptions(3, 1, "64M", LONG_TIMEOUTS, rack_count=3))
     for _ in range(2):
@@ -42,7 +41,6 @@ def test_five_nodes_in_uneven_racks_suspend_a_dead_one(start_cluster: StartClust
     )
 
 
-@expect_failure("no node is suspended during a topology change")
 def test_node_that_dies_during_a_join_is_suspended(start_cluster: StartCluster) -> None:
     cluster = start_cluster(ClusterOptions(5, 1, "64M", LONG_TIMEOUTS))
     observer, *_, unreachable_node, dead_node = cluster.nodes
@@ -64,7 +62,6 @@ def test_node_that_dies_during_a_join_is_suspended(start_cluster: StartCluster) 
         )
 
 
-@expect_failure("a node is suspended only 5 minutes after a planned stop, so it gets no waiver")
 def test_planned_reboot_ends_beside_a_suspended_node(start_cluster: StartCluster) -> None:
     cluster = start_nodes(start_cluster, 5, factor=3)
     node, dead_node, witness = list_replicas(cluster)

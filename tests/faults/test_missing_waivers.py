@@ -1,4 +1,4 @@
-"""Open bugs: a restarted node waits for a down replica, although the manual says that it serves."""
+"""A restarted node serves beside a down or unreachable replica where the manual says so."""
 
 import signal
 from collections.abc import Callable, Sequence
@@ -14,7 +14,7 @@ from faults.injection import (
     replace_data_directory,
 )
 from harness.cluster import ClusterOptions, LocalCluster, Node, wait_for_voters, wait_until
-from harness.known_issues import assert_promise_within, expect_failure
+from harness.known_issues import assert_promise_within
 from harness.queries import LONG_TIMEOUTS, create_tables, wait_for_statement
 
 StartCluster = Callable[[ClusterOptions], LocalCluster]
@@ -57,7 +57,6 @@ def assert_node_serves_after_start(cluster: LocalCluster, node: Node) -> None:
         assert_promise_within(12, is_serving, f"node {node.number} has not verified its disk")
 
 
-@expect_failure("a rebuilt node vouches for no peer until its process restarts")
 def test_reboot_ends_beside_a_broken_link_and_a_rebuilt_node(start_cluster: StartCluster) -> None:
     cluster = start_nodes(start_cluster, 3, factor=3)
     unreachable_node, node, rebuilt_node = cluster.nodes
@@ -70,7 +69,6 @@ def test_reboot_ends_beside_a_broken_link_and_a_rebuilt_node(start_cluster: Star
         assert_node_serves_after_start(cluster, node)
 
 
-@expect_failure("the waivers need the metadata quorum, which needs the vote of the rebooted node")
 def test_reboot_ends_beside_two_suspended_nodes(start_cluster: StartCluster) -> None:
     cluster = start_nodes(start_cluster, 5, factor=5)
     for count in (1, 2):
@@ -80,7 +78,6 @@ def test_reboot_ends_beside_two_suspended_nodes(start_cluster: StartCluster) -> 
     assert_node_serves_after_start(cluster, cluster.nodes[2])
 
 
-@expect_failure("a span needs one live witness even if all its other replicas are waived")
 def test_reboot_ends_beside_the_suspended_one_of_two_replicas(start_cluster: StartCluster) -> None:
     cluster = start_nodes(start_cluster, 5, factor=2)
     node, dead_node = list_replicas(cluster)
@@ -91,7 +88,6 @@ def test_reboot_ends_beside_the_suspended_one_of_two_replicas(start_cluster: Sta
 
 
 @pytest.mark.skipif(IS_IN_USER_NAMESPACE, reason="a user namespace cannot mount a loop device")
-@expect_failure("unsaved metadata invalidates the whole position file")
 def test_process_that_was_killed_during_a_schema_change_serves(start_cluster: StartCluster) -> None:
     cluster = start_nodes(start_cluster, 3, factor=3)
     coordinator, node, dead_node = cluster.nodes

@@ -329,8 +329,6 @@ def wait_for_transition(nodes: list[Node]) -> None:
 
 
 def wait_for_voters(nodes: list[Node], count: int) -> None:
-    """A cluster suspends a node only once it has five voters."""
-
     def count_voters(node: Node) -> int:
         members = node.run_admin_command("status")["nodes"]
         return sum(member["metadata_role"] in ("leader", "voter") for member in members)

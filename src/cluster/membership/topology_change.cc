@@ -191,6 +191,11 @@ Result<> apply_change(Topology& topology, MetadataVersion& version, const Suspen
         id, Suspension{.epoch = records_epoch ? topology.epoch : MetadataEpoch()});
   }
   if (topology.transition) topology.transition->stage_epoch = topology.epoch;
+  // AdvanceTransition repeats the check, so the transition waits for a suspended node that it
+  // needs.
+  if (change.topology_epoch && is_feature_enabled(*version.schema, Feature::blocking_suspensions)) {
+    return {};
+  }
   return check_ranges_can_move(topology, *version.schema);
 }
 

@@ -34,7 +34,8 @@ struct CancelTransition {
   WIDECORE_FIELDS(start_epoch)
 };
 
-// Begins a Suspension of each of `nodes`, unless a running transition needs one of them.
+// Begins a Suspension of each of `nodes`. Without `topology_epoch`, or before
+// Feature::blocking_suspensions, it fails if a running transition needs one of them.
 struct SuspendNodes {
   std::vector<NodeId> nodes;
   // The Topology::epoch that the command requires. Without one, it requires a transition.

@@ -140,6 +140,34 @@ std::optional<raft::Configuration> plan_cleanup_step(
   return configuration;
 }
 
+// A rebooted voter needs answers from a majority without itself, which three live voters of four or
+// five cannot give. So the suspended voters lose their votes even if they have no successors.
+std::optional<raft::Configuration> plan_suspended_voter_removal(
+    const Topology& topology, raft::Configuration configuration,
+    absl::FunctionRef<NodeHealth(NodeId)> get_health) {
+  Voters remaining_voters;
+  raft::ServerId suspended_voter = raft::kNoServer;
+  for (const raft::ServerId voter : configuration.voters) {
+    const NodeInfo* node = topology.find_node_by_incarnation(voter);
+    if (node == nullptr || !node->is_in_next_ring()) return std::nullopt;
+    if (!topology.is_active(node->id) && get_health(node->id) != NodeHealth::up) {
+      suspended_voter = voter;
+    } else {
+      remaining_voters.push_back(node);
+    }
+  }
+  const auto has_rack_majority = [&](const NodeInfo* voter) {
+    return count_nearby_voters(*voter, remaining_voters).second != 0;
+  };
+  if (suspended_voter == raft::kNoServer || remaining_voters.size() != kMinRedundantVoterCount ||
+      (count_nodes_by_rack(topology).size() >= kMinRedundantRackCount &&
+       std::ranges::any_of(remaining_voters, has_rack_majority))) {
+    return std::nullopt;
+  }
+  std::erase(configuration.voters, suspended_voter);
+  return configuration;
+}
+
 std::optional<raft::Configuration> plan_next_step(
     const Topology& topology, raft::Configuration configuration,
     absl::FunctionRef<NodeHealth(NodeId)> get_health,
@@ -240,7 +268,9 @@ std::optional<raft::Configuration> plan_configuration_change(
     return next &&
            is_quorum(std::ranges::count_if(next->voters, is_caught_up), next->voters.size());
   };
-  auto next = plan_next_step(topology, configuration, get_health, is_caught_up);
+  auto next = plan_suspended_voter_removal(topology, configuration, get_health);
+  if (has_live_majority(next)) return next;
+  next = plan_next_step(topology, configuration, get_health, is_caught_up);
   if (has_live_majority(next)) return next;
   next = plan_cleanup_step(topology, std::move(configuration), is_caught_up);
   return has_live_majority(next) ? next : std::nullopt;

@@ -2,17 +2,16 @@
 
 #include "base/logging.h"
 #include "model/features.h"
+#include "model/quorum_rule.h"
 
 namespace widecore::convergence {
 namespace {
 
 constexpr Duration kPollPeriod = 1s;
 constexpr Duration kSuspensionDelay = 10s;
-// A planned restart usually ends within this time, and then costs no entry of the metadata log.
-constexpr Duration kDrainedNodeSuspensionDelay = 5min;
 constexpr Duration kMaxResumptionCommitDuration = 1s;
-// With fewer voters, one more failure would leave no quorum for the resumption.
-constexpr size_t kMinVoterCount = 5;
+// With fewer nodes, one more failure would usually leave no metadata quorum for the resumption.
+constexpr ptrdiff_t kMinNodeCount = 5;
 // The nodes of a failed rack return together, and each resumption is an entry of the metadata log.
 constexpr size_t kMaxDownNodeCount = 2;
 
@@ -21,6 +20,38 @@ bool is_placement_unchanged(const cluster::ClusterMetadata& metadata) {
   const cluster::Topology& topology = metadata.get_topology();
   return !topology.transition &&
          topology.placement_epoch < topology.suspensions.at(metadata.get_local_node_id()).epoch;
+}
+
+bool can_suspend_nodes(const cluster::ClusterMetadata& metadata) {
+  const cluster::Topology& topology = metadata.get_topology();
+  const Feature feature =
+      topology.transition ? Feature::blocking_suspensions : Feature::strict_verification;
+  return is_feature_enabled(metadata.get_schema(), feature) &&
+         std::ranges::count_if(topology.nodes, &cluster::NodeInfo::is_in_current_ring) >=
+             kMinNodeCount &&
+         cluster::has_tables(metadata.get_schema());
+}
+
+// Whether `datacenter` may be serving LOCAL_QUORUM behind a network partition. A suspension would
+// stop that when the link returns, until each node has resumed through the metadata quorum.
+bool may_be_partitioned_quorum(const cluster::ClusterService& cluster,
+                               const std::string& datacenter) {
+  const cluster::ClusterMetadata& metadata = *cluster.get_metadata();
+  size_t active_node_count = 0;
+  for (const cluster::NodeInfo& node : metadata.get_nodes()) {
+    if (node.datacenter != datacenter || !metadata.get_topology().is_active(node.id)) continue;
+    if (cluster.is_node_up(node.id)) return false;
+    ++active_node_count;
+  }
+  return std::ranges::any_of(metadata.get_schema().keyspaces, [&](const auto& entry) {
+    const ReplicationSettings& settings = entry.second->replication;
+    if (entry.second->tables.empty() ||
+        settings.strategy != ReplicationStrategy::network_topology) {
+      return false;
+    }
+    const uint32_t factor = settings.get_datacenter_factor(datacenter);
+    return factor != 0 && is_quorum(active_node_count, factor);
+  });
 }
 
 }  // namespace
@@ -36,6 +67,10 @@ void SuspensionManager::start() {
 }
 
 Task<Result<>> SuspensionManager::resume_local_node() {
+  // The leader would suspend a drained node again.
+  if (context_.get_cluster().has_announced_stop(context_.get_metadata()->get_local_node_id())) {
+    co_return make_error(ErrorCode::not_ready, "the node is drained");
+  }
   // The verification of the disk must know that no earlier process has ended the suspension.
   CO_RETURN_IF_ERROR(co_await context_.pass_log_barrier());
   const auto metadata = context_.get_metadata();
@@ -59,10 +94,7 @@ Task<> SuspensionManager::run_loop() {
     co_await sleep_for(kPollPeriod);
     const auto consensus = co_await context_.get_cluster().get_consensus_status();
     const auto metadata = context_.get_metadata();
-    const bool can_suspend =
-        is_feature_enabled(metadata->get_schema(), Feature::strict_verification) &&
-        consensus.voters.size() >= kMinVoterCount && !metadata->get_topology().transition &&
-        cluster::has_tables(metadata->get_schema());
+    const bool can_suspend = can_suspend_nodes(*metadata);
     if (can_suspend && consensus.leader == metadata->get_local_node_id()) {
       co_await suspend_down_nodes();
     } else {
@@ -78,13 +110,11 @@ Task<> SuspensionManager::suspend_down_nodes() {
   const MonotonicTime now = get_monotonic_time();
   cluster::SuspendNodes suspension{.topology_epoch = metadata->get_topology().epoch};
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
-    if (!metadata->get_topology().is_active(node.id) || cluster.is_node_up(node.id)) {
+    if (!metadata->get_topology().is_active(node.id) || cluster.is_node_up(node.id) ||
+        node.state == cluster::MemberState::joining ||
+        may_be_partitioned_quorum(cluster, node.datacenter)) {
       down_times_.erase(node.id);
-      continue;
-    }
-    const Duration delay =
-        cluster.has_announced_stop(node.id) ? kDrainedNodeSuspensionDelay : kSuspensionDelay;
-    if (now - down_times_.try_emplace(node.id, now).first->second >= delay) {
+    } else if (now - down_times_.try_emplace(node.id, now).first->second >= kSuspensionDelay) {
       suspension.nodes.push_back(node.id);
     }
   }
@@ -103,7 +133,10 @@ Task<> SuspensionManager::suspend_local_node_if_stalled() {
   const auto is_down = [this](const cluster::NodeInfo& node) {
     return node.is_participant() && !context_.get_cluster().is_node_up(node.id);
   };
-  if (!topology.suspensions.empty() || std::ranges::any_of(topology.nodes, is_down)) co_return;
+  if (topology.transition || !topology.suspensions.empty() ||
+      std::ranges::any_of(topology.nodes, is_down)) {
+    co_return;
+  }
   if (co_await context_.get_cluster().change_topology(
           cluster::SuspendNodes{{metadata->get_local_node_id()}, topology.epoch})) {
     log_warning("this node is suspended, because its commit log is stalled");

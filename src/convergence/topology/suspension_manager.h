@@ -8,9 +8,8 @@ namespace widecore::convergence {
 
 bool is_local_node_suspended(const cluster::ClusterMetadata& metadata);
 
-// Suspends failed nodes while no transition is running, so that their neighbors can restart without
-// them, and ends every suspension of the local node. See docs/internals/cluster.md. One instance
-// per node, used on core 0 only.
+// Suspends down nodes, so that their neighbors can restart without them, and ends every suspension
+// of the local node. See docs/internals/cluster.md. One instance per node, used on core 0 only.
 class SuspensionManager {
  public:
   // `read_timeout` bounds the duration of the reads that this node coordinates.
@@ -22,7 +21,8 @@ class SuspensionManager {
   void start();
 
   // Has no effect unless the local node is suspended.
-  // Errors: not_ready: its commit log is stalled. Those of ClusterService::change_topology().
+  // Errors: not_ready: it is drained, or its commit log is stalled. Those of
+  // ClusterService::change_topology().
   Task<Result<>> resume_local_node();
 
  private:

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/fixtures/safety_fixture.h"
 
 namespace widecore::replication {
@@ -13,6 +15,13 @@ class SuspensionTest : public SafetyFixture {
   bool wait_for_suspension_count(size_t count, Duration timeout) {
     return simulation_.run_until([&] { return get_topology().suspensions.size() == count; },
                                  timeout);
+  }
+  void expect_wait_after_reboot(size_t index) {
+    simulation_.run_for(1min);
+    machines_[index]->cut_power();
+    start_node(index);
+    const bool is_verified = simulation_.run_until([&] { return has_recovered(index); }, 1min);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_verified), "is_verified");
   }
 };
 
@@ -44,13 +53,119 @@ TEST_F(SuspensionTest, IsolatedNodeResumesWithoutTheReadTimeout) {
   EXPECT_EQ(count_failed_reads(4, ConsistencyLevel::all, 2), 0);
 }
 
-TEST_F(SuspensionTest, DrainedNodeIsSuspendedAfterFiveMinutes) {
+TEST_F(SuspensionTest, DrainedNodeStaysSuspendedUntilItsNextStart) {
   start_nodes(5);
   run_on_node(4, 0,
               [](auto& node) { return node.cluster->announce_liveness(cluster::Liveness::down); });
+  EXPECT_FALSE(wait_for_suspension_count(1, 9s));
+  ASSERT_TRUE(wait_for_suspension_count(1, 5s));
+  EXPECT_FALSE(wait_for_suspension_count(0, 1min));
   machines_[4]->cut_power();
-  EXPECT_FALSE(wait_for_suspension_count(1, 290s));
+  start_node(4);
+  wait_for_recovery(4);
+  EXPECT_TRUE(wait_for_suspension_count(0, 1s));
+}
+
+TEST_F(SuspensionTest, PartitionedDatacenterServesWhileItsLinkFlaps) {
+  start_datacenters(3, 2, make_settings(3, 2));
+  write_all_keys(1);
+  simulation_.run_for(5s);
+  for (int partition_count = 0; partition_count < 3; ++partition_count) {
+    for (const size_t east : {0, 1, 2}) {
+      for (const size_t west : {3, 4}) {
+        simulation_.partition_machines(*machines_[east], *machines_[west]);
+      }
+    }
+    EXPECT_FALSE(simulation_.run_until([&] { return !get_topology().suspensions.empty(); }, 30s));
+    EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::local_quorum, 1), 0);
+    simulation_.heal_network();
+    simulation_.run_for(400ms);
+  }
+}
+
+TEST_F(SuspensionTest, DatacenterWithoutReplicasIsSuspended) {
+  start_datacenters(4, 1, make_settings(3, 0));
+  simulation_.run_for(5s);
+  machines_[4]->cut_power();
   EXPECT_TRUE(wait_for_suspension_count(1, 20s));
+}
+
+TEST_F(SuspensionTest, NodeRebootsBesideTwoSuspendedVoters) {
+  replication_.replication_factor = 5;
+  start_nodes(5);
+  for (const size_t count : {1, 2}) {
+    machines_[5 - count]->cut_power();
+    ASSERT_TRUE(wait_for_suspension_count(count, 20s));
+    simulation_.run_for(5s);
+  }
+  machines_[2]->cut_power();
+  start_node(2);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(2));
+  simulation_.run_for(5s);
+  EXPECT_EQ(count_failed_reads(2, ConsistencyLevel::quorum, 1), 0);
+  for (const size_t index : {3, 4}) start_node(index);
+  ASSERT_TRUE(wait_for_suspension_count(0, 1min));
+  simulation_.run_for(20s);
+  const auto get_status = [](auto& node) { return node.cluster->get_consensus_status(); };
+  EXPECT_THAT(run_on_node(0, 0, get_status).voters, testing::SizeIs(5));
+}
+
+TEST_F(SuspensionTest, KnownIssueVoterRebootsBesideTheDeadOnlyNodeOfARack) {
+  for (const char* rack : {"a", "b", "c", "a", "a"}) locations_.push_back({"dc", rack});
+  start_nodes(5);
+  machines_[2]->cut_power();
+  ASSERT_TRUE(wait_for_suspension_count(1, 20s));
+  expect_wait_after_reboot(1);
+}
+
+TEST_F(SuspensionTest, KnownIssueNodeRebootsBesideASuspendedRackOfVoters) {
+  for (const char* rack : {"a", "b", "c", "b", "c"}) locations_.push_back({"dc", rack});
+  start_nodes(5);
+  for (const size_t index : {2, 4}) machines_[index]->cut_power();
+  ASSERT_TRUE(wait_for_suspension_count(2, 30s));
+  expect_wait_after_reboot(1);
+}
+
+// The joining node cannot copy its ranges from nodes 1 and 4, which stalls the transition.
+class StalledJoinSuspensionTest : public SuspensionTest {
+ protected:
+  static constexpr size_t kDead = 4;
+  static constexpr size_t kJoining = 5;
+
+  void SetUp() override {
+    start_nodes(5);
+    add_node();
+    for (const size_t index : {size_t{1}, kDead}) {
+      simulation_.partition_machines(*machines_[kJoining], *machines_[index]);
+    }
+    ASSERT_TRUE(simulation_.run_until([&] { return get_topology().is_moving_data(); }, 1min));
+    simulation_.run_for(2s);
+    machines_[kDead]->cut_power();
+    simulation_.heal_network();
+    ASSERT_TRUE(wait_for_suspension_count(1, 20s));
+    simulation_.run_for(20s);
+  }
+};
+
+TEST_F(StalledJoinSuspensionTest, NeighborRebootsAndTransitionWaitsForTheSuspendedNode) {
+  write_all_keys(2);
+  machines_[3]->cut_power();
+  start_node(3);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(3));
+  simulation_.run_for(1min);
+  EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::quorum, 2), 0);
+  ASSERT_TRUE(get_topology().is_moving_data());
+  EXPECT_THAT(describe_transition(), testing::HasSubstr("10.0.0.5:7000 is down"));
+  start_node(kDead);
+  ASSERT_NO_FATAL_FAILURE(wait_for_transition());
+  simulation_.run_for(20s);
+  for (const size_t index : {kDead, kJoining}) expect_stored_keys(index, 2);
+}
+
+TEST_F(StalledJoinSuspensionTest, SuspendedNodeIsRemoved) {
+  ASSERT_OK(start_change(0, cluster::RemoveNodes{{get_topology().suspensions.begin()->first}}));
+  ASSERT_NO_FATAL_FAILURE(wait_for_transition());
+  expect_stored_keys(kJoining, 1);
 }
 
 TEST_F(SuspensionTest, ThreeNodesThatFailTogetherAreNotSuspended) {

@@ -51,8 +51,12 @@ TEST(VoterPolicyTest, CancellationOfJoinsLeavesAMajority) {
 
 // Node N is in the rack `racks[N]`, and has the server id N + 1. Returns the racks of the voters.
 std::string choose_voter_racks(std::string_view racks, std::vector<raft::ServerId> voters,
-                               const std::set<NodeId>& failed_nodes = {}) {
+                               const std::set<NodeId>& failed_nodes = {},
+                               bool suspends_failed_nodes = false) {
   Topology topology;
+  if (suspends_failed_nodes) {
+    for (const NodeId id : failed_nodes) topology.suspensions.try_emplace(id);
+  }
   for (const char rack : racks) {
     const NodeId id = topology.nodes.size();
     topology.nodes.push_back(
@@ -76,6 +80,17 @@ std::string choose_voter_racks(std::string_view racks, std::vector<raft::ServerI
 TEST(VoterPolicyTest, FailedRackGivesNoOtherRackAMajority) {
   EXPECT_EQ(choose_voter_racks("aaabbbccc", {1, 2, 4, 5, 7}, {0, 1, 2}), "abbcc");
   EXPECT_EQ(choose_voter_racks("aabc", {1, 3, 4}, {3}), "abc");
+}
+
+TEST(VoterPolicyTest, TwoSuspendedVotersLoseTheirVotesUnlessARackWouldHaveAMajority) {
+  const auto choose_racks = [](std::string_view racks, const std::set<NodeId>& suspended_nodes) {
+    return choose_voter_racks(racks, {1, 2, 3, 4, 5}, suspended_nodes,
+                              /*suspends_failed_nodes=*/true);
+  };
+  EXPECT_EQ(choose_racks("aaaaa", {0}), "aaaaa");
+  EXPECT_EQ(choose_racks("aaaaa", {0, 1}), "aaa");
+  EXPECT_EQ(choose_racks("aabbc", {0, 2}), "abc");
+  EXPECT_EQ(choose_racks("aabbc", {0, 1}), "aabbc");
 }
 
 TEST(VoterPolicyTest, ThirdRackEndsTheMajorityOfTheFirst) {
