@@ -375,6 +375,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 
 ## Recovery
 
+- [The time of a rebuild was quadratic in tables times cores](recovery/rebuild-time-is-quadratic.md)
 - [A witness that had been down verified a rolled-back disk](recovery/absent-witness-verifies-disk.md)
 - [A blocked save stopped a witness's observations](recovery/blocked-save-stops-observations.md)
 - [A disk copy from before the detection of a rollback passed as intact](recovery/copy-from-before-a-detected-rollback.md)

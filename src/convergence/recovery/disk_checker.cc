@@ -38,6 +38,7 @@ Result<> DiskChecker::compare_epoch(MetadataEpoch epoch) {
 // then, and this node may hold the only copy of a write there.
 Task<Result<>> DiskChecker::compare_purge_state(NodeId peer, const PurgeState& peer_state) {
   if (context_.state.is_rebuilding || !context_.is_purge_state_known()) co_return Result<>();
+  context_.remove_rebuilt_losses();  // No further copy follows for these.
   const bool has_added_gains = add_forgotten_gains();
   // Gained spans are among them, and their rounds did not include this node.
   TableSpans known_damage;

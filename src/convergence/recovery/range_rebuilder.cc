@@ -15,7 +15,8 @@ namespace {
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
 constexpr Duration kWaitReportPeriod = 30s;
-// A publication visits every loss, so with this many it covers all spans rebuilt in one period.
+// A removal and a publication visit every loss, so with this many they cover all spans rebuilt in
+// one period.
 constexpr size_t kMinBatchedLossCount = 1000;
 constexpr Duration kPublicationPeriod = 200ms;
 
@@ -159,6 +160,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
     core_tasks.push_back(run_core_jobs(core, jobs, streams));
   }
   const Result<> outcome = co_await when_all_succeed(std::move(core_tasks));
+  context_.remove_rebuilt_losses();
   if (context_.state.losses.empty()) {
     log_info("recovery is complete");
     recorded_jobs_.clear();
@@ -567,12 +569,13 @@ Task<Result<>> RangeRebuilder::run_job(const Job& job, StreamPlanner& streams) {
   if (needs_discard(loss)) co_return Result<>();
   // The span may have been given up and gained again, which needs a copy that starts later.
   if (context_.state.gain_count != round_gain_count_) co_return Result<>();
-  std::erase(context_.state.losses, loss);
+  context_.mark_loss_rebuilt(loss);
   recorded_jobs_.erase(job.get_key());
   rebuilt_spans_.increment();
   if (const MonotonicTime now = get_monotonic_time();
       context_.state.losses.size() < kMinBatchedLossCount || now >= next_publication_time_) {
     next_publication_time_ = now + kPublicationPeriod;
+    context_.remove_rebuilt_losses();
     co_await context_.publish_restrictions();
   }
   co_return Result<>();

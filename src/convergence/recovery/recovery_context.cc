@@ -149,7 +149,20 @@ Task<Result<>> RecoveryContext::request_repairs(std::set<NodeId> peers,
   co_return Result<>();
 }
 
+void RecoveryContext::remove_rebuilt_losses() {
+  if (rebuilt_losses_.empty()) return;
+  std::ranges::sort(rebuilt_losses_, {}, &Loss::get_sort_key);
+  auto rebuilt = rebuilt_losses_.begin();
+  std::erase_if(state.losses, [&](const Loss& loss) {
+    while (rebuilt != rebuilt_losses_.end() && rebuilt->get_sort_key() < loss.get_sort_key())
+      ++rebuilt;
+    return rebuilt != rebuilt_losses_.end() && *rebuilt == loss;
+  });
+  rebuilt_losses_.clear();
+}
+
 void RecoveryContext::add_loss(const Loss& loss) {
+  remove_rebuilt_losses();  // `loss` may equal one of them, and then needs another copy.
   ++added_loss_count_;
   record_unsaved_state(UnsavedState::loss, /*is_unsaved=*/true);
   if (loss_listener) loss_listener(loss);

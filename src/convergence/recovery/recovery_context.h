@@ -52,6 +52,9 @@ class RecoveryContext {
       std::set<NodeId> peers,
       replication::RepairCause cause = replication::RepairCause::copied_range);
   void add_loss(const Loss& loss);
+  // The loss stays in `state` until remove_rebuilt_losses(), which add_loss() calls too.
+  void mark_loss_rebuilt(const Loss& loss) { rebuilt_losses_.push_back(loss); }
+  void remove_rebuilt_losses();
   void add_loss_on_all_cores(Loss loss);
   void add_total_loss(bool is_damaged, std::string_view reason);
   // Whether this process has called add_total_loss(), which covers all earlier boots.
@@ -153,6 +156,7 @@ class RecoveryContext {
   ByteBuffer saved_contents_;
   uint64_t saved_gain_count_ = 0;
   uint64_t added_loss_count_ = 0;
+  std::vector<Loss> rebuilt_losses_;
   MonotonicTime last_capture_time_ = get_monotonic_time();
   bool was_isolated_ = true;  // At the last capture_position(). A starting node has no peer yet.
   bool has_save_error_ = false;

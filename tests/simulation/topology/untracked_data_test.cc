@@ -140,6 +140,22 @@ TEST_F(UntrackedDataTest, ManyLossesAreKeptInOrderAndAreAllServedAfterTheirCopy)
   EXPECT_EQ(count_failed_reads(1, ConsistencyLevel::all, 1), 0);
 }
 
+TEST_F(UntrackedDataTest, LossThatRecursBeforeTheRemovalOfItsBatchIsKept) {
+  run_on_node(1, 0, [&](server::CoreServices& node) -> Task<> {
+    convergence::RecoveryContext& context = node.recovery->get_context();
+    const auto make_loss = [&](Token token) {
+      return convergence::Loss{0, table_id_, {token, token}};
+    };
+    for (const Token token : {1, 2, 3, 4}) context.add_loss(make_loss(token));
+    for (const Token token : {4, 1, 2}) context.mark_loss_rebuilt(make_loss(token));
+    context.add_loss(make_loss(2));
+    context.remove_rebuilt_losses();
+    EXPECT_EQ(context.state.losses, (std::vector{make_loss(2), make_loss(3)}));
+    EXPECT_OK(co_await context.commit_losses());
+  });
+  wait_for_recovery(1);
+}
+
 TEST_F(UntrackedDataTest, GainedSpansShareOneFlushAfterAPurgeRound) {
   constexpr int kTableCount = 20;
   for (int number = 0; number < kTableCount; ++number) {
