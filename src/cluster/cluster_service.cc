@@ -77,7 +77,13 @@ void ClusterService::add_liveness_listener(LivenessListener listener) {
 
 Task<Result<>> ClusterService::change_schema(SchemaChange change, SchemaPrecondition precondition,
                                              StatementOrigin origin) {
-  CO_RETURN_IF_ERROR(co_await check_core_responds(0, kNoDeadline));
+  // The change ends only when all cores have it.
+  std::vector<Task<Result<>>> checks;
+  checks.reserve(get_core_count());
+  for (CoreId core = 0; core < get_core_count(); ++core) {
+    checks.push_back(check_core_responds(core, kNoDeadline));
+  }
+  CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
   co_return co_await run_on_controller_core(
       [&] { return controller_->change_schema(change, precondition, origin); });
 }

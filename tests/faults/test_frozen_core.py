@@ -30,6 +30,7 @@ pytestmark = pytest.mark.usefixtures("private_namespaces")
 
 TABLE = "t (k int PRIMARY KEY, v blob)"
 RESPONSE_TIMEOUT_S = 5
+UNAVAILABLE_ERROR = "0x1000"
 WRITE_TIMEOUT_ERROR = "0x1100"
 
 
@@ -64,6 +65,19 @@ def test_healthy_core_prepares_a_statement(start_cluster: StartCluster) -> None:
     frame = Frame(Opcode.PREPARE, encode_bytes(b"SELECT v FROM ks.t WHERE k = ?"))
     with connect_to_core(node, 0) as connection, freeze_core(node, 1):
         assert_promise(is_answered(connection, frame), "PREPARE hangs")
+
+
+@pytest.mark.parametrize("frozen_core", [0, 2])
+def test_schema_statement_is_refused_before_any_effect(
+    start_cluster: StartCluster, frozen_core: int
+) -> None:
+    [node] = start_cluster(ClusterOptions(1, 3, "64M", LONG_TIMEOUTS)).nodes
+    create_tables(node, 1, TABLE)
+    statement = "CREATE TABLE ks.u (k int PRIMARY KEY)"
+    with connect_to_core(node, 1) as connection:
+        with freeze_core(node, frozen_core):
+            assert UNAVAILABLE_ERROR in str(list_errors(connection, [statement]))
+        wait_until(lambda: not list_errors(connection, [statement]), "the table is created")
 
 
 def test_healthy_core_follows_schema_changes(start_cluster: StartCluster) -> None:
