@@ -9,6 +9,7 @@
 #include "base/sealed_record.h"
 #include "runtime/core/core.h"
 #include "runtime/machine.h"
+#include "runtime/reserved_file.h"
 
 namespace widecore {
 namespace {
@@ -64,8 +65,9 @@ Task<Result<uint64_t>> hash_sealed_file(std::string path) {
   const Result<ByteBuffer> contents = co_await read_whole_file(path);
   if (!contents && contents.error().code == ErrorCode::not_found) co_return kNoHash;
   if (!contents) co_return std::unexpected(contents.error());
-  ByteReader reader(*contents);
-  const Bytes checked = reader.read_bytes(contents->size() - sizeof(uint32_t));
+  const Bytes record = remove_file_padding(*contents);
+  ByteReader reader(record);
+  const Bytes checked = reader.read_bytes(record.size() - sizeof(uint32_t));
   const bool is_intact =
       reader.read_little_endian<uint32_t>() == compute_crc32c(checked) && !reader.has_failed();
   co_return is_intact ? compute_hash(*contents) : kNoHash;

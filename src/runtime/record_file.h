@@ -4,6 +4,7 @@
 
 #include "base/sealed_record.h"
 #include "runtime/file.h"
+#include "runtime/reserved_file.h"
 
 // Files that hold one sealed record.
 namespace widecore {
@@ -12,7 +13,7 @@ namespace widecore {
 template <typename T>
 Task<Result<T>> load_record_file(RecordFormat format, std::string path) {
   CO_ASSIGN_OR_RETURN(const ByteBuffer contents, co_await read_whole_file(path));
-  co_return unseal_record<T>(format, contents, path);
+  co_return unseal_record<T>(format, remove_file_padding(contents), path);
 }
 
 // Replaces the file atomically and durably. Errors: those of replace_file().

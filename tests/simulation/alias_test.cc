@@ -246,7 +246,12 @@ TEST_F(UnreplicatedAliasTest, ChangeWithoutAQuorumOfEachRangeIsNotApplied) {
 }
 
 TEST_F(UnreplicatedAliasTest, ChangeWaitsUntilEveryQuorumHasThePreviousOne) {
-  uint64_t& capacity_bytes = cluster.get_machine(0).get_disk().get_options().capacity_bytes;
+  // Without its reserves, a full node cannot save its metadata.
+  SimulatedDisk& disk = cluster.get_machine(0).get_disk();
+  for (const std::string& path : disk.list_files()) {
+    if (path.ends_with(".reserve")) disk.remove_file(path);
+  }
+  uint64_t& capacity_bytes = disk.get_options().capacity_bytes;
   const uint64_t initial_capacity_bytes = std::exchange(capacity_bytes, 0);
   const Result<ByteBuffer> first = execute_query(1, kAddNewTable);
   ASSERT_FALSE(first);

@@ -21,7 +21,8 @@ TEST_P(RepeatedRestartTest, EachReplicaStoresAWriteOnceAndSendsItAtMostTwicePerP
   cluster.start_all_nodes();
   simulation.run_for(3s);
   ASSERT_OK(simulation.run_task(client, [&] { return workload.set_up(cluster.list_hosts()); }));
-  simulation.run_for(5s);
+  // The writes must lie between two checkpoints of the cursors, which are at even seconds.
+  simulation.run_for(6s);
   const uint64_t initial_record_count = count_log_records(0);
   for (int round = 0; round < 50; ++round) {
     ASSERT_TRUE(simulation.run_task(

@@ -8,6 +8,37 @@
 namespace widecore {
 namespace {
 
+std::string read_contents(const SimulatedDisk& disk) {
+  return std::string(remove_file_padding(disk.read_file("/state").value_or("")));
+}
+
+TEST(ReservedFileTest, PaddingOfVersion1IsRemoved) {
+  std::string padded = "contents";
+  padded.resize(4_KiB - 26);
+  padded.append("\x08\0\0\0\0\0\0\0WIDECORE_PADDING_1", 26);
+  EXPECT_EQ(remove_file_padding(padded), "contents");
+  EXPECT_EQ(remove_file_padding("contents"), "contents");
+}
+
+TEST(ReservedFileTest, GrowsWhileAnotherWriterTakesEveryFreedBlock) {
+  Simulation simulation(1);
+  SimulatedMachine& machine = simulation.add_machine({});
+  SimulatedDisk& disk = machine.get_disk();
+  ASSERT_OK(simulation.run_task(machine, [] { return replace_reserved_file("/state", "first"); }));
+  for (int round = 1; round <= 50; ++round) {
+    // At times, the other writer leaves space for a replacement without a reserve.
+    disk.get_options().capacity_bytes = round % 5 == 2 ? disk.get_used_bytes() + 16_KiB : 0;
+    const std::string contents(1000 * round, static_cast<char>('0' + round));
+    ASSERT_OK(simulation.run_task(machine, [&] {
+      return replace_reserved_file("/state", contents);
+    })) << round;
+    ASSERT_EQ(read_contents(disk), contents);
+  }
+  disk.get_options().capacity_bytes = 1_GiB;
+  ASSERT_OK(simulation.run_task(machine, [] { return replace_reserved_file("/state", "last"); }));
+  EXPECT_EQ(disk.read_file("/state"), "last");
+}
+
 TEST(ReservedFileTest, IsReplacedRepeatedlyAndGrowsOnAFullDisk) {
   Simulation simulation(1);
   SimulatedMachine& machine = simulation.add_machine({});
@@ -21,11 +52,11 @@ TEST(ReservedFileTest, IsReplacedRepeatedlyAndGrowsOnAFullDisk) {
   for (int round = 1; round <= 50; ++round) {
     contents.assign(200 * round, static_cast<char>('0' + round));
     ASSERT_OK(replace_contents(contents)) << round;
-    ASSERT_EQ(disk.read_file("/state"), contents);
+    ASSERT_EQ(read_contents(disk), contents);
   }
   EXPECT_EQ(get_error_code(replace_contents(std::string(1_MiB, 'x'))), ErrorCode::disk_full);
   machine.cut_power();
-  EXPECT_EQ(disk.read_file("/state"), contents);
+  EXPECT_EQ(read_contents(disk), contents);
 }
 
 TEST(ReservedFileTest, PowerLossOnAFullDiskKeepsTheLastReplacementOrTheRunningOne) {
@@ -43,7 +74,7 @@ TEST(ReservedFileTest, PowerLossOnAFullDiskKeepsTheLastReplacementOrTheRunningOn
     });
     simulation.run_for(1us * simulation.get_random().draw_below(30'000));
     machine.cut_power();
-    EXPECT_THAT(disk.read_file("/state"),
+    EXPECT_THAT(read_contents(disk),
                 testing::AnyOf(std::to_string(version), std::to_string(version + 1)))
         << seed;
   }
@@ -58,7 +89,7 @@ TEST(ReservedFileTest, OldFileOfAnInterruptedExchangeBecomesTheReserve) {
   // Another writer takes whatever is freed.
   disk.get_options().capacity_bytes = 0;
   ASSERT_OK(simulation.run_task(machine, [] { return replace_reserved_file("/state", "third"); }));
-  EXPECT_EQ(disk.read_file("/state"), "third");
+  EXPECT_EQ(read_contents(disk), "third");
 }
 
 TEST(ReservedFileTest, LinkToTheCurrentFileDoesNotBecomeTheReserve) {
