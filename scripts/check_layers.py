@@ -13,6 +13,7 @@ COMPONENT_ORDERS = {
     "storage": [
         "cache_counts",
         "data_item",
+        "disk_space_monitor",
         "live_tables",
         "log_record",
         "store_paths",

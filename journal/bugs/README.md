@@ -51,6 +51,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Fast clocks extended the purge hold of a restore](backup/hold-from-fast-clocks.md)
 - [An incremental restore chose a base without data files](backup/incremental-restore-base.md)
 - [A hold that was learned from a peer hid a purge](backup/learned-hold-hides-purge.md)
+- [`list-snapshots` failed on a full disk](backup/list-snapshots-on-a-full-disk.md)
 - [check-restore forgot an outdated or a corrupt snapshot](backup/lost-restore-receipts.md)
 - [A malformed S3 listing hung a command, or hid the latest backup](backup/malformed-s3-listing.md)
 - [One node without access to S3 blocked every backup](backup/node-without-s3.md)
@@ -80,6 +81,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Slow clocks shorten the retention of an automatic snapshot, and a hold](backup/slow-clocks-shorten-retention.md)
 - [A slow location never completed a large partition](backup/slow-transfer.md)
 - [An unverified keyspace made the automatic snapshots of others count as damaged](backup/snapshot-damaged-by-other-keyspace.md)
+- [A snapshot filled the disk](backup/snapshot-fills-the-disk.md)
 - [A snapshot from a fast clock returned deleted rows](backup/snapshot-of-fast-clock.md)
 - [A snapshot held a part of a dropped column, or all of one that was dropped earlier](backup/snapshot-schema-changes.md)
 - [Snapshots that were taken together had different holds](backup/snapshots-with-different-holds.md)
@@ -156,7 +158,9 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 ## Core count
 
 - [A large log record stopped a change of the core count](core-count/core-change-large-record.md)
+- [A change of the core count failed with the space that it had asked for](core-count/core-change-stops-at-the-reserve.md)
 - [A change of the core count without space could not be undone](core-count/core-change-without-space.md)
+- [A change of the core count marked delivered writes as dropped](core-count/delivered-records-count-as-dropped.md)
 - [The power losses of a test preceded the move that it tested](core-count/power-loss-test-misses-the-move.md)
 - [An emptied store was imported as intact during a change of the core count](core-count/emptied-retired-store.md)
 - [A change of `cores` dropped the flushed backlog](core-count/flushed-backlog-counts-as-lost.md)
@@ -238,6 +242,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [erase-deleted-data left the keys of deleted rows](erasure/erasure-keeps-clustering-keys.md)
 - [Deleted values survived an erasure in copied SSTables](erasure/erasure-misses-copied-sstables.md)
 - [Erasure on a decommissioned node reported a topology change](erasure/erasure-on-removed-node.md)
+- [An erasure demanded 50 times the size of a dropped table](erasure/erasure-overestimates-space.md)
 - [An erasure skipped two kinds of automatic snapshot](erasure/erasure-skips-snapshots.md)
 - [A node that missed an erasure's notice streamed deleted values](erasure/missed-erasure-notice.md)
 - [A removed set element survives an erasure (open)](erasure/removed-set-element.md)
@@ -441,6 +446,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [One stopped node exhausted the file descriptors of the others](replication/backlog-exhausts-descriptors.md)
 - [Reads failed after a link had healed](replication/backoff-after-healed-link.md)
 - [A node kept forwarding to a replica that reached no other](replication/forwarding-to-isolated-replica.md)
+- [Full disks failed QUORUM reads](replication/full-disks-fail-quorum-reads.md)
 - [QUORUM reads failed after the disks had filled one by one](replication/quorum-read-on-full-disks.md)
 - [A replica served reads in the middle of a rate-limited replay](replication/slow-replay-ends-forwarding.md)
 - [A refused write spread from its coordinator's log](replication/stale-write-spreads.md)
@@ -503,6 +509,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A failed commit log write ended the process](storage/failed-log-write.md)
 - [A flush of many tables made writes time out](storage/flush-of-many-tables.md)
 - [A full directory of 0.1.0 did not start](storage/full-directory-without-reserves.md)
+- [A full disk kept its expired values, and so did its peers](storage/full-disk-keeps-expired-values.md)
 - [A full disk stopped a node whose files shared blocks with a copy](storage/full-disk-with-shared-blocks.md)
 - [The merge of a large partition stopped all writes of its core (narrowed)](storage/large-partition-stalls-flushes.md)
 - [A node with a full disk did not start after a power loss](storage/lost-reserve-file.md)
@@ -511,6 +518,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [One damaged stretch of the log was a new loss at each restart](storage/recurring-log-damage.md)
 - [Appends grow a row until it cannot be read (open)](storage/row-grown-by-appends.md)
 - [A flush stayed slow while writes waited for it](storage/stale-flush-urgency.md)
+- [A node that was kept full lost the reserves of its state files](storage/state-file-loses-its-reserve.md)
 - [Tier merges could still starve purging](storage/tier-merges-starve-purging.md)
 - [An unreadable sector in a state file stopped the node or its peers](storage/unreadable-state-file.md)
 - [Read views waited behind new reads](storage/views-wait-behind-new-reads.md)

@@ -37,6 +37,7 @@ constexpr Duration kPendingSnapshotPollInterval = 100ms;
 constexpr Duration kPendingSnapshotTimeout = 10s;
 // An automatic snapshot waits until the disk has this multiple of its table's size available.
 constexpr uint64_t kRequiredSpaceFactor = 3;
+constexpr uint64_t kSpaceCheckIntervalBytes = 256_KiB;
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 
 ByteBuffer remove_dropped_cells(Bytes partition, const CleanupRule& rule) {
@@ -123,6 +124,7 @@ class CoreSnapshotWriter {
     const BacklogReporter backlog_reporter(get_scheduling_class(), kAwaitedWorkBacklog);
     CO_ASSIGN_OR_RETURN(data_file_, co_await data_file_.create(snapshot, get_core_id()));
     CO_ASSIGN_OR_RETURN(index_file_, co_await index_file_.create(snapshot, get_core_id()));
+    directory_ = snapshot.directory;
     if (base != nullptr) {
       CO_ASSIGN_OR_RETURN(base_index_, co_await SnapshotIndexCursor::open(*base, get_core_id()));
     }
@@ -169,8 +171,12 @@ class CoreSnapshotWriter {
       if (index.partition_hashes.size() >= (reader.is_at_end() ? 1 : kIndexRecordEntryCount)) {
         CO_RETURN_IF_ERROR(co_await index_file_.append_record(std::exchange(index, {table_id})));
       }
-      co_await progress_.add_bytes(data_file_.get_offset() + index_file_.get_offset() -
-                                   previous_size);
+      const uint64_t size = data_file_.get_offset() + index_file_.get_offset();
+      co_await progress_.add_bytes(size - previous_size);
+      // The size of a snapshot is not known in advance.
+      if (size / kSpaceCheckIntervalBytes != previous_size / kSpaceCheckIntervalBytes) {
+        CO_RETURN_IF_ERROR(co_await services_.store.check_snapshot_space(directory_));
+      }
     }
     co_return Result<>();
   }
@@ -178,6 +184,7 @@ class CoreSnapshotWriter {
   const BackupServices& services_;
   const LostSpanPolicy policy_;
   ProgressCounter& progress_;
+  std::string directory_;
   SnapshotFile<SnapshotRecord> data_file_;
   SnapshotFile<SnapshotIndexRecord> index_file_;
   std::optional<SnapshotIndexCursor> base_index_;

@@ -7,7 +7,7 @@ namespace widecore {
 namespace {
 
 bool is_value_droppable(const Liveness& liveness, const CleanupRule& rule) {
-  return liveness.expiry != 0 && liveness.expiry < rule.replicated_horizon &&
+  return liveness.expiry != 0 && liveness.expiry < rule.get_value_horizon() &&
          liveness.ttl_seconds != Liveness::kValueDropped;
 }
 
@@ -22,7 +22,7 @@ bool has_cell_to_clean(CellCursor cursor, const CleanupRule& rule) {
 }  // namespace
 
 bool needs_cleanup(const PartitionView& partition, const CleanupRule& rule) {
-  if (rule.replicated_horizon == 0 && !rule.dropped_columns) return false;
+  if (rule.get_value_horizon() == 0 && !rule.dropped_columns) return false;
   if (has_cell_to_clean(CellCursor(partition.header.static_cells), rule)) return true;
   for (EntryCursor entry(partition.entries); entry.is_valid(); entry.advance()) {
     if (!entry.is_row()) continue;

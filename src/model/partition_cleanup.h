@@ -18,7 +18,11 @@ struct CleanupRule {
   std::shared_ptr<const std::vector<ColumnId>> dropped_columns;
   // It limits a purge that is combined with the cleanup: see PurgeBound::timestamp_floor.
   Timestamp timestamp_floor = std::numeric_limits<Timestamp>::max();
+  // The cells that expired before this time lose their values too. It is in the past by the clocks
+  // of all replicas, but some of them may lack these cells.
+  WallSeconds expiry_horizon = 0;
 
+  WallSeconds get_value_horizon() const { return std::max(replicated_horizon, expiry_horizon); }
   bool is_dropped_column(ColumnId id) const {
     return dropped_columns && std::ranges::binary_search(*dropped_columns, id);
   }

@@ -145,6 +145,28 @@ Task<Result<bool>> copy_flushed_backlog(std::string data_directory, std::string 
 
 }  // namespace
 
+Task<storage::OriginConverter> load_origin_converter(std::string retired_directory) {
+  const Result<CursorState> state = co_await load_cursor_state(get_cursor_path(retired_directory));
+  if (!state) co_return nullptr;
+  co_return [min_cursor = state->get_min_cursor()](const storage::LogRecord& record) {
+    if (record.sequence >= min_cursor) return ByteBuffer(record.origin);
+    const replication::ReplicatedWrite write = replication::decode_log_record(record);
+    replication::MutationStamp stamp = write.metadata.stamp;
+    // A replayed record and one of a repair stand for peers that they do not name.
+    stamp.is_replayed = false;
+    if (stamp.source == replication::MutationSource::repair) {
+      stamp.source = replication::MutationSource::read_repair;
+    }
+    ByteBuffer origin;
+    replication::append_write_metadata(origin, {.stamp = stamp});
+    // The record must not grow beyond the limit of the log.
+    if (write.origin_id.stream_id != replication::kNoStream) {
+      replication::append_origin_id(origin, write.origin_id);
+    }
+    return origin;
+  };
+}
+
 Task<Result<>> carry_over_backlog(std::string data_directory, std::string retired_directory,
                                   storage::RetiredLogBounds bounds, storage::Store& store) {
   const Result<CursorState> old_state =

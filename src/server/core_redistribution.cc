@@ -182,6 +182,10 @@ Task<convergence::LogPositions> get_durable_positions(std::span<storage::Store* 
       [&] { return stores[get_core_id()]->get_durable_sequence(); });
 }
 
+Task<> set_disk_reserve_enforced(std::span<storage::Store* const> stores, bool is_enforced) {
+  co_await run_on_all_cores([&] { stores[get_core_id()]->set_disk_reserve_enforced(is_enforced); });
+}
+
 // The layout file moves last: while it is here, some stores may be too.
 Task<Result<>> finish_retirement(std::string data_directory) {
   const std::string generation = fmt::format("{}/{}", data_directory, kUnfinishedGenerationName);
@@ -297,10 +301,11 @@ class GenerationImporter {
       for (const CoreId old_core : old_cores) {
         const auto [first_core, last_core] = find_new_cores(old_core);
         if (get_core_id() != first_core + pass || get_core_id() > last_core) continue;
-        CO_ASSIGN_OR_RETURN(
-            const std::vector<storage::LostSpan> lost_spans,
-            co_await storage::import_retired_store(get_store_directory(generation_, old_core),
-                                                   *stores_[get_core_id()]));
+        const std::string directory = get_store_directory(generation_, old_core);
+        const storage::OriginConverter convert_origin = co_await load_origin_converter(directory);
+        CO_ASSIGN_OR_RETURN(const std::vector<storage::LostSpan> lost_spans,
+                            co_await storage::import_retired_store(
+                                directory, *stores_[get_core_id()], convert_origin));
         for (const storage::LostSpan& lost : lost_spans) {
           losses.push_back({old_core, lost.table_id, lost.span, true});
         }
@@ -385,7 +390,11 @@ Task<Result<>> import_retired_stores(std::string data_directory,
     CO_ASSIGN_OR_RETURN(const auto layout, co_await read_generation_layout(generation));
     if (layout) {
       GenerationImporter importer(data_directory, generation, layout->core_count, stores, change);
-      CO_RETURN_IF_ERROR(co_await importer.import_stores());
+      // The import frees the old stores, so it must not stop at the reserve.
+      co_await set_disk_reserve_enforced(stores, false);
+      const Result<> imported = co_await importer.import_stores();
+      co_await set_disk_reserve_enforced(stores, true);
+      CO_RETURN_IF_ERROR(imported);
     }
     CO_RETURN_IF_ERROR(co_await remove_directory_tree(generation));
   }

@@ -124,7 +124,8 @@ Task<Result<RetiredLogBounds>> inspect_retired_store(std::string directory,
 }
 
 // Flushed records are not copied, because a tombstone that covered one may have been purged.
-Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, Store& store) {
+Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, Store& store,
+                                                         OriginConverter convert_origin) {
   RetiredTables tables(directory);
   CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint, co_await tables.open_tables());
   CO_ASSIGN_OR_RETURN(std::vector<LostSpan> lost_spans, co_await tables.copy_tables(store));
@@ -134,6 +135,9 @@ Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, 
     for (LogRecord record; outcome && cursor.read_next(record);) {
       if (record.sequence > checkpoint.flushed_sequence &&
           store.owns_token(record.mutation.key.token)) {
+        const ByteBuffer origin =
+            convert_origin ? convert_origin(record) : ByteBuffer(record.origin);
+        record.origin = origin;
         outcome = co_await copy_record(record, store);
       }
       co_await yield_if_needed();

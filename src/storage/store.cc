@@ -9,6 +9,7 @@
 #include "runtime/position_file.h"
 #include "runtime/scheduling/backlog.h"
 #include "storage/cache_warmer.h"
+#include "storage/disk_space_monitor.h"
 #include "storage/flusher.h"
 #include "storage/log/log_cursor.h"
 #include "storage/lsm/erasure.h"
@@ -136,8 +137,8 @@ struct Store::Components {
                       options.directory);
   }
 
-  // The reason why every write is refused, if there is one.
-  const std::optional<Error>& find_write_error() const;
+  // The reason why every such write is refused, if there is one.
+  const std::optional<Error>& find_write_error(WriteKind kind = WriteKind::ordinary) const;
   void prefetch_records(std::span<const LogRecord> records) const;
   void apply_record(const LogRecord& record);
   Task<Result<>> replay_log();
@@ -146,7 +147,10 @@ struct Store::Components {
   Task<> resize_cache();
   Task<> run_maintenance_loop();
   Task<> run_cache_compression_loop();
-  Task<> check_disk_space();
+  Task<> remove_free_files() {
+    log.remove_surplus_segments();
+    return tree->remove_free_files();
+  }
   Task<> remove_cached_span(TokenSpan span) {
     read_path.record_removal();
     return run_in_class(SchedulingClass::flush, cache.remove_span(span));
@@ -179,8 +183,12 @@ struct Store::Components {
   RecentImports recent_imports;
   uint64_t discard_count = 0;
   Event needs_maintenance;
-  DiskSpace disk_space;
-  std::optional<Error> disk_space_error;
+  DiskSpaceMonitor disk_space{
+      {.directory = options.directory,
+       .memtable_bytes = budget.memtable_bytes,
+       .max_essential_bytes = budget.segment_bytes,
+       .get_target_file_size = [this] { return tree->get_target_file_size(); },
+       .remove_free_files = [this] { return remove_free_files(); }}};
   Counter& write_count =
       register_counter("widecore_storage_writes_total", "Mutations that became durable.");
   Counter& rejected_write_count =
@@ -189,8 +197,11 @@ struct Store::Components {
                                                 "Log writes that waited for memtable capacity.");
 };
 
-const std::optional<Error>& Store::Components::find_write_error() const {
-  if (disk_space_error) return disk_space_error;
+const std::optional<Error>& Store::Components::find_write_error(WriteKind kind) const {
+  if (disk_space.get_write_error() &&
+      (kind == WriteKind::ordinary || !disk_space.may_accept_essential_write())) {
+    return disk_space.get_write_error();
+  }
   if (flusher.get_error() && memtables.is_full()) return flusher.get_error();
   return log.get_spare_error();
 }
@@ -283,6 +294,9 @@ Task<> Store::Components::run_write_loop() {
         }
       }
     }
+    if (disk_space.record_log_write(align_up(batch.size, options.log_alignment))) {
+      needs_maintenance.set();
+    }
     log.release_batch();
     if (log.count_segments_after(memtables.get_sealed_sequence()) >
         budget.max_unsealed_segment_count) {
@@ -331,7 +345,7 @@ Task<> Store::Components::run_maintenance_loop() {
       const Result<> dropped = co_await tree->drop_table(table_id);
       if (!dropped) log_warning("cannot drop table_id={}: {}", table_id, dropped.error().message);
     }
-    co_await check_disk_space();
+    co_await disk_space.update_state();
     co_await needs_maintenance.wait_for(kMaintenanceInterval);
   }
 }
@@ -347,26 +361,6 @@ Task<> Store::Components::run_cache_compression_loop() {
     if (read_rate < kLowDiskReadRate && get_foreground_load() > kBusyLoad) continue;
     co_await cache.compress_partitions();
   }
-}
-
-// Writes stop while there is still space to flush the memtables of all cores, and to compact.
-Task<> Store::Components::check_disk_space() {
-  const Result<DiskSpace> space = co_await get_disk_space(options.directory);
-  if (!space || space->total_bytes == 0) co_return;  // Some filesystems report no size.
-  disk_space = *space;
-  const uint64_t reserved_bytes = 2 * budget.memtable_bytes * core_count;
-  if (space->available_bytes >= reserved_bytes) {
-    disk_space_error.reset();
-    co_return;
-  }
-  if (!disk_space_error) {
-    disk_space_error =
-        make_error(ErrorCode::disk_full, "{}: less than the reserve of {} bytes is available",
-                   options.directory, reserved_bytes)
-            .error();
-    log_error("refusing writes: {}", disk_space_error->message);
-  }
-  co_await tree->remove_free_files();
 }
 
 void Store::Components::register_metrics() {
@@ -388,9 +382,9 @@ void Store::Components::register_metrics() {
                 [this] { return log.get_disk_bytes(); });
   if (get_core_id() != 0) return;  // All cores share the filesystem.
   register_size("widecore_disk_bytes", "Size of the data directory's filesystem.",
-                [this] { return disk_space.total_bytes; });
+                [this] { return disk_space.get_space().total_bytes; });
   register_size("widecore_disk_available_bytes", "Free space of the data directory's filesystem.",
-                [this] { return disk_space.available_bytes; });
+                [this] { return disk_space.get_space().available_bytes; });
 }
 
 Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
@@ -412,7 +406,9 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
   }
   Components& components = *new Components(std::move(options), std::move(tree), *checkpoint);
   CO_RETURN_IF_ERROR(co_await components.replay_log());
-  co_await components.check_disk_space();
+  co_await components.disk_space.update_state();
+  components.tree->set_merge_admission(
+      std::bind_front(&DiskSpaceMonitor::admit_merge, &components.disk_space));
   components.register_metrics();
   spawn(SchedulingClass::write, components.run_write_loop());
   spawn(SchedulingClass::flush, components.run_maintenance_loop());
@@ -428,9 +424,9 @@ uint32_t Store::get_ignore_msb() const { return components_.options.ignore_msb; 
 size_t Store::get_max_record_size() const { return components_.log.get_max_record_size(); }
 
 Result<LogSequence> Store::submit_write(const Mutation& mutation, Bytes origin,
-                                        WriteListener* listener, uint64_t tag) {
+                                        WriteListener* listener, uint64_t tag, WriteKind kind) {
   components_.assert_ownership(mutation.key.token);
-  const std::optional<Error>& error = components_.find_write_error();
+  const std::optional<Error>& error = components_.find_write_error(kind);
   Result<LogSequence> sequence =
       error ? std::unexpected(*error)
             : components_.log.append_record(mutation, origin, {listener, tag});
@@ -701,6 +697,14 @@ bool Store::has_lost_data() const { return components_.flusher.has_lost_data(); 
 
 Task<Result<>> Store::clear_data_loss() { return components_.flusher.clear_data_loss(); }
 
+void Store::set_disk_reserve_enforced(bool is_enforced) {
+  components_.disk_space.set_enforced(is_enforced);
+}
+
+Task<Result<>> Store::check_snapshot_space(std::string directory) {
+  return components_.disk_space.check_snapshot_space(std::move(directory));
+}
+
 const std::string& Store::get_directory() const { return components_.options.directory; }
 
 Task<> Store::wait_until_durable(LogSequence sequence, MonotonicTime deadline) {
@@ -751,7 +755,7 @@ StoreStatistics Store::get_statistics() const {
       .memtable_bytes = components_.memtables.get_memory_bytes(),
       .cache_bytes = components_.cache.get_memory_bytes(),
       .cached_partition_count = components_.cache.get_partition_count(),
-      .is_disk_full = components_.disk_space_error || components_.log.has_spare_error(),
+      .is_disk_full = components_.disk_space.get_write_error() || components_.log.has_spare_error(),
       .has_flush_error = components_.flusher.get_error().has_value(),
       .has_log_error = components_.log.has_spare_error() &&
                        components_.log.get_spare_error()->code != ErrorCode::disk_full};

@@ -47,6 +47,9 @@ struct StoreStatistics {
                   lost_span_count, is_disk_full, has_flush_error, has_log_error)
 };
 
+// An essential write may use a part of the disk reserve, because a read fails without it.
+enum class WriteKind : uint8_t { ordinary, essential };
+
 // The data of one core: commit log, memtables, row cache and SSTables, for all tables.
 // Ownership: the opening core, until the process ends. Passing a key whose token belongs to another
 // core aborts, so callers check tokens that come from the network with owns_token().
@@ -68,7 +71,7 @@ class Store {
   // called with `tag`. `mutation.partition` must be valid: see validate_partition().
   // Errors, with nothing written and no call: overloaded (the queue is full), disk_full.
   Result<LogSequence> submit_write(const Mutation& mutation, Bytes origin, WriteListener* listener,
-                                   uint64_t tag = 0);
+                                   uint64_t tag = 0, WriteKind kind = WriteKind::ordinary);
   // Syncs the queued writes without waiting for StoreOptions::min_sync_interval. Call it when a
   // read waits for one of them. The functions that wait for durability do so themselves.
   void expedite_sync();
@@ -180,6 +183,11 @@ class Store {
   uint64_t get_discard_count() const;
   // The size of the SSTable blocks that may hold tokens of `span`.
   uint64_t get_stored_bytes(TableId table_id, TokenSpan span) const;
+
+  // While it is false, writes and merges may use all free space.
+  void set_disk_reserve_enforced(bool is_enforced);
+  // See DiskSpaceMonitor.
+  Task<Result<>> check_snapshot_space(std::string directory);
 
   const std::string& get_directory() const;
   LogSequence get_durable_sequence() const;

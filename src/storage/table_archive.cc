@@ -190,8 +190,12 @@ Task<Result<ManifestTable>> create_table_archive(Store& store, TableId table_id,
 
 uint64_t get_archive_bytes(const ManifestTable& table) {
   uint64_t byte_count = 0;
+  std::set<uint64_t> counted_numbers;  // A file has an entry for each of its spans.
   for (const ManifestRun& run : table.runs) {
-    for (const ManifestFile& stored : run.files) byte_count += get_used_size(stored.descriptor);
+    for (const ManifestFile& stored : run.files) {
+      if (!counted_numbers.insert(stored.descriptor.file_number).second) continue;
+      byte_count += get_used_size(stored.descriptor);
+    }
   }
   return byte_count;
 }

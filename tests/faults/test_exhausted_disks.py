@@ -1,4 +1,4 @@
-"""Open bugs: a lack of disk space stops more than the writes of the full node."""
+"""A lack of disk space stops only the writes of the full node."""
 
 import os
 import re
@@ -10,7 +10,7 @@ import pytest
 
 from faults.injection import IS_IN_USER_NAMESPACE, fill_filesystem, move_to_small_filesystem
 from harness.cluster import ClusterOptions, LocalCluster, Node, run_widecore, wait_until
-from harness.known_issues import assert_promise, assert_promise_within, expect_failure
+from harness.known_issues import assert_promise, assert_promise_within
 from harness.queries import (
     LONG_TIMEOUTS,
     create_tables,
@@ -69,7 +69,6 @@ def limit_free_space(node: Node, free_bytes: int) -> None:
         os.posix_fallocate(file.fileno(), 0, size)
 
 
-@expect_failure("a purge round waits until the full node has all writes")
 def test_expired_values_are_removed_beside_a_full_disk(
     stack: ExitStack, start_cluster: StartCluster
 ) -> None:
@@ -90,7 +89,6 @@ def test_expired_values_are_removed_beside_a_full_disk(
     assert_promise_within(25, is_value_removed, "a healthy replica still stores the expired value")
 
 
-@expect_failure("a quorum read needs two equal versions, and full replicas refuse its repair")
 def test_quorum_read_succeeds_after_all_disks_have_filled(
     stack: ExitStack, start_cluster: StartCluster
 ) -> None:
@@ -113,7 +111,6 @@ def test_quorum_read_succeeds_after_all_disks_have_filled(
     )
 
 
-@expect_failure("saving a record truncates its reserve, whose blocks another process takes")
 def test_node_that_is_kept_full_saves_schema_changes(
     stack: ExitStack, start_cluster: StartCluster
 ) -> None:
@@ -132,7 +129,6 @@ def test_node_that_is_kept_full_saves_schema_changes(
         allocate_free_space()
 
 
-@expect_failure("only automatic snapshots check the free space")
 def test_snapshot_does_not_fill_the_disk(small_node: Node) -> None:
     write_values(small_node, 80 << 20)
     # This also frees the recycled files, which the node could otherwise give to the snapshot.
@@ -144,7 +140,6 @@ def test_snapshot_does_not_fill_the_disk(small_node: Node) -> None:
     assert_promise("No space left on device" not in result.stderr, result.stderr)
 
 
-@expect_failure("the size of a dropped table counts each file once for each of its spans")
 def test_erasure_after_a_drop_needs_a_few_times_the_size_of_the_table(small_node: Node) -> None:
     write_values(small_node, 25 << 20)
     small_node.run_admin_command("flush")
@@ -153,14 +148,12 @@ def test_erasure_after_a_drop_needs_a_few_times_the_size_of_the_table(small_node
     assert_promise(result.returncode == 0, result.stderr)
 
 
-@expect_failure("list-snapshots creates the directory of the snapshots")
 def test_full_node_lists_its_snapshots(stack: ExitStack, small_node: Node) -> None:
     fill_disk(stack, small_node)
     result = run_widecore("admin", "--host", small_node.address, "list-snapshots", check=False)
     assert_promise(result.returncode == 0, result.stderr)
 
 
-@expect_failure("the space check omits the reserve below which a store refuses writes")
 def test_core_count_changes_with_the_space_that_the_node_asks_for(small_node: Node) -> None:
     def try_start() -> str:
         """Returns the error, or an empty string."""

@@ -7,7 +7,7 @@ from collections.abc import Callable
 import pytest
 
 from harness.cluster import ClusterOptions, LocalCluster, Node, run_widecore, wait_until
-from harness.known_issues import assert_promise, assert_promise_within, expect_failure
+from harness.known_issues import assert_promise, assert_promise_within
 from harness.queries import (
     LONG_TIMEOUTS,
     create_tables,
@@ -59,7 +59,6 @@ def test_only_member_restarts_on_request(start_cluster: StartCluster) -> None:
     assert "node stopped for a restart" in node.read_log()
 
 
-@expect_failure("the new cores' cursors start at the first record of the old logs")
 def test_change_of_the_core_count_drops_no_writes(start_cluster: StartCluster) -> None:
     cluster = start_cluster(ClusterOptions(3, 1, "128M", {**LONG_TIMEOUTS, "purge_margin_s": 4}))
     node = cluster.nodes[0]

@@ -8,6 +8,15 @@
 #include "storage/data_item.h"
 
 namespace widecore::convergence {
+namespace {
+
+// The age of CleanupRule::expiry_horizon, in margins. Purge rounds keep a later horizon, so it has
+// an effect only while they fail.
+constexpr int64_t kComparisonExpiryMarginCount = 3;
+// Compaction lags, so that no peer takes a dropped value for a difference and writes it back.
+constexpr int64_t kCompactionExpiryMarginCount = 4;
+
+}  // namespace
 
 std::shared_ptr<const std::vector<ColumnId>> list_dropped_columns(const TableSchema& table) {
   if (table.next_column_id <= table.columns.size()) return nullptr;
@@ -125,8 +134,20 @@ bool PurgeGate::is_horizon_past(Token token) const {
   return clock_estimate_->has_purge_time_reached(state_.get_range_state(token).horizon.time);
 }
 
+// It advances in steps of half a margin, so that the checksums of replicas rarely differ by it.
+WallSeconds PurgeGate::get_expiry_horizon(int64_t margin_count) const {
+  const cluster::ClockEstimate& clock = *clock_estimate_;
+  if (clock.status != cluster::ClockStatus::verified || !clock.purge_offset) return 0;
+  const int64_t time =
+      std::min<int64_t>({cluster::ClockEstimate::compute_unix_time(*clock.purge_offset),
+                         clock.get_majority_time(), get_wall_seconds()});
+  const int64_t margin_seconds = std::max<int64_t>(clock.margin / 1s, 1);
+  const int64_t horizon = std::max<int64_t>(time - margin_count * margin_seconds, 0);
+  return horizon - horizon % std::max<int64_t>(margin_seconds / 2, 1);
+}
+
 CleanupRule PurgeGate::get_compaction_rule(TableId table_id, Token token) const {
-  CleanupRule rule = get_cleanup_rule(table_id, token);
+  CleanupRule rule = make_cleanup_rule(table_id, token, kCompactionExpiryMarginCount);
   if (!clock_estimate_->has_purge_time_reached(rule.replicated_horizon))
     rule.replicated_horizon = 0;
   return rule;
@@ -140,10 +161,16 @@ WallSeconds PurgeGate::get_compaction_horizon(TableId table_id, Token token) con
 }
 
 CleanupRule PurgeGate::get_cleanup_rule(TableId table_id, Token token) const {
+  return make_cleanup_rule(table_id, token, kComparisonExpiryMarginCount);
+}
+
+CleanupRule PurgeGate::make_cleanup_rule(TableId table_id, Token token,
+                                         int64_t expiry_margin_count) const {
   const Table* table = find_table(table_id);
   if (table == nullptr) return {};
   const RangePurgeState& range = state_.get_range_state(token);
   CleanupRule rule{range.horizon.get_table_horizon(table_id, 0), table->dropped_columns};
+  rule.expiry_horizon = get_expiry_horizon(expiry_margin_count);
   if (table->uses_floor)
     rule.timestamp_floor = floors_->get_floor_at(table_id, range.floor_version);
   return rule;

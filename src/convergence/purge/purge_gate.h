@@ -88,6 +88,8 @@ class PurgeGate final : public replication::PurgeHooks {
 
   const Table* find_table(TableId table_id) const;
   bool is_horizon_past(Token token) const;
+  WallSeconds get_expiry_horizon(int64_t margin_count) const;
+  CleanupRule make_cleanup_rule(TableId table_id, Token token, int64_t expiry_margin_count) const;
 
   bool is_state_known_ = true;
   PurgeState state_;

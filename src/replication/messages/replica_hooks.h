@@ -21,6 +21,9 @@ struct MutationStamp {
   WallSeconds creation_time = 0;
   // PurgeHooks::get_purge_epoch() on a replica, from before the mutation's data was read.
   PurgeEpoch purge_epoch;
+  // Set on a read repair without which its read fails: see storage::WriteKind. Only a
+  // ReplicatedWrite encodes it, in a flag that release 0.4.0 ignores.
+  bool is_essential = false;
   WIDECORE_FIELDS(source, is_replayed, creation_time, purge_epoch)
 };
 

@@ -3,15 +3,15 @@
 namespace widecore::replication {
 namespace {
 
-enum MetadataFlag : uint8_t { kSourceMask = 3, kIsReplayed = 4, kIsOwn = 8 };
+enum MetadataFlag : uint8_t { kSourceMask = 3, kIsReplayed = 4, kIsOwn = 8, kIsEssential = 16 };
 
 }  // namespace
 
 void append_write_metadata(ByteBuffer& output, const WriteMetadata& metadata) {
   const MutationStamp& stamp = metadata.stamp;
-  append_little_endian<uint8_t>(output, static_cast<uint8_t>(stamp.source) |
-                                            (stamp.is_replayed ? kIsReplayed : 0) |
-                                            (metadata.is_own ? kIsOwn : 0));
+  append_little_endian<uint8_t>(
+      output, static_cast<uint8_t>(stamp.source) | (stamp.is_replayed ? kIsReplayed : 0) |
+                  (metadata.is_own ? kIsOwn : 0) | (stamp.is_essential ? kIsEssential : 0));
   append_little_endian(output, stamp.creation_time);
   append_varint(output, stamp.purge_epoch.get_value());
   append_varint(output, metadata.peers.size());
@@ -23,7 +23,8 @@ WriteMetadata read_write_metadata(ByteReader& reader) {
   WriteMetadata metadata{.stamp = {.source = static_cast<MutationSource>(flags & kSourceMask),
                                    .is_replayed = (flags & kIsReplayed) != 0,
                                    .creation_time = reader.read_little_endian<WallSeconds>(),
-                                   .purge_epoch = PurgeEpoch(reader.read_varint())},
+                                   .purge_epoch = PurgeEpoch(reader.read_varint()),
+                                   .is_essential = (flags & kIsEssential) != 0},
                          .is_own = (flags & kIsOwn) != 0};
   for (uint64_t count = reader.read_varint(); count != 0 && !reader.has_failed(); --count) {
     metadata.peers.push_back(static_cast<NodeId>(reader.read_varint()));

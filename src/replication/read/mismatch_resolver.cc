@@ -202,7 +202,7 @@ MismatchResolver::ReplicaResults MismatchResolver::copy_results(const PartitionR
 // Each of these reads satisfies the level by itself, and every later read meets one of its
 // replicas.
 Task<std::optional<ReadResult>> MismatchResolver::read_agreeing_replicas(
-    size_t first_index, int& remaining_read_count) {
+    const ReplicaPlan& whole_plan, size_t first_index, int& remaining_read_count) {
   for (size_t index = first_index; index < plan_.replicas.size(); ++index) {
     if (remaining_read_count == 0 || get_monotonic_time() >= options_.deadline) break;
     if (plan_.replicas[index].group == Quorum::kNoGroup || !plan_.replicas[index].is_live) continue;
@@ -215,29 +215,50 @@ Task<std::optional<ReadResult>> MismatchResolver::read_agreeing_replicas(
     if (!results) continue;
     Result<Attempt> attempt = co_await resolver.complete_short_read(std::move(*results));
     if (!attempt) continue;
-    if ((co_await make_requirement(attempt->reconciled.partition, attempt->results)).is_met()) {
+    const Requirement requirement =
+        co_await make_requirement(attempt->reconciled.partition, attempt->results);
+    if (requirement.is_met() || co_await check_result_is_superseded(whole_plan, requirement)) {
       co_return std::move(attempt->reconciled);
     }
-    if (auto result = co_await resolver.read_agreeing_replicas(index + 1, remaining_read_count)) {
+    if (auto result =
+            co_await resolver.read_agreeing_replicas(whole_plan, index + 1, remaining_read_count)) {
       co_return result;
     }
   }
   co_return std::nullopt;
 }
 
-// Replicas whose disks are full refuse a repair, but still serve reads.
+// If disks fill one after the other, the replicas that were not read have later versions.
+Task<bool> MismatchResolver::check_result_is_superseded(const ReplicaPlan& whole_plan,
+                                                        const Requirement& requirement) {
+  std::optional<ReplicaPlan> others = whole_plan;
+  for (size_t index = 0; others && index < requirement.differences.size(); ++index) {
+    if (!requirement.differences[index].empty()) others = exclude_replica(*others, index);
+  }
+  if (!others) co_return false;
+  co_return (co_await check_result_is_stored(*others, requirement)).value_or(false);
+}
+
+// Replicas whose disks are full refuse a repair, but still serve reads. Their reserve for essential
+// repairs is small, so it is the last resort.
 Task<Result<>> MismatchResolver::handle_refused_repair(Attempt& attempt, Error refusal) {
+  const auto escalate_repair = [&] {
+    if (!std::exchange(is_repair_essential_, true)) refusal.code = ErrorCode::conflict;
+    return std::unexpected(std::move(refusal));
+  };
   if (options_.view == nullptr) {
+    if (is_repair_essential_) co_return std::unexpected(std::move(refusal));
     attempt = {};  // The following reads may need its memory.
     int read_count = kMaxAlternativeReadCount;
-    std::optional<ReadResult> result = co_await read_agreeing_replicas(0, read_count);
-    if (!result) co_return std::unexpected(std::move(refusal));
+    std::optional<ReadResult> result = co_await read_agreeing_replicas(plan_, 0, read_count);
+    if (!result) co_return escalate_repair();
     attempt.reconciled = std::move(*result);
     co_return {};
   }
   const Requirement requirement =
       co_await make_requirement(attempt.reconciled.partition, attempt.results);
   if (co_await check_other_replicas(requirement)) co_return {};
+  if (!is_repair_essential_ && !options_.view->avoided_nodes.empty()) co_return escalate_repair();
   // No quorum has the result, so the next view omits the replicas that do.
   for (size_t index = 0; index < attempt.results.size(); ++index) {
     if (attempt.results[index] && requirement.differences[index].empty()) {
@@ -474,7 +495,8 @@ Task<Result<>> MismatchResolver::repair_replicas(const Requirement& requirement)
 }
 
 Task<Result<>> MismatchResolver::write_repair(const ReplicaPlan& plan, Bytes partition) {
-  const MutationStamp stamp{MutationSource::read_repair, false, command_.now, start_.purge_epoch};
+  const MutationStamp stamp{MutationSource::read_repair, false, command_.now, start_.purge_epoch,
+                            is_repair_essential_};
   CO_ASSIGN_OR_RETURN(
       const Semaphore::Permit repair_bytes,
       co_await repairer_.queue_.acquire_write_bytes(partition.size(), options_.deadline));

@@ -51,11 +51,16 @@ class MismatchResolver {
   // Reads the current state. `plan` has the replicas of `plan_`.
   Task<Result<ReplicaResults>> read_replicas(const ReplicaPlan& plan, ReadRequest request,
                                              RequestKind kind);
-  // Returns a result on which the level's number of replicas agree. It tries up to
+  // Returns a result that the level's number of replicas store or supersede. It tries up to
   // `remaining_read_count` sets of replicas, which omit some of those from `first_index` on.
-  Task<std::optional<ReadResult>> read_agreeing_replicas(size_t first_index,
+  Task<std::optional<ReadResult>> read_agreeing_replicas(const ReplicaPlan& whole_plan,
+                                                         size_t first_index,
                                                          int& remaining_read_count);
-  // Replaces the result of `attempt`, or returns `refusal`.
+  // Returns whether a quorum of `whole_plan` meets `requirement` without the replicas that lack it.
+  Task<bool> check_result_is_superseded(const ReplicaPlan& whole_plan,
+                                        const Requirement& requirement);
+  // Replaces the result of `attempt`, or returns `refusal`, or conflict if the read must be
+  // repeated with an essential repair.
   Task<Result<>> handle_refused_repair(Attempt& attempt, Error refusal);
 
   // Omits what may be purged.
@@ -92,6 +97,8 @@ class MismatchResolver {
   const ReadCommand& command_;
   const RequestOptions options_;
   ReadStart start_;
+  // Set once replicas have refused a repair, and no others could replace them.
+  bool is_repair_essential_ = false;
 };
 
 }  // namespace widecore::replication

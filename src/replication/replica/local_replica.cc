@@ -54,8 +54,13 @@ Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
   const OriginId origin_id =
       write.metadata.is_own ? deliveries_.get_next_origin_id() : write.origin_id;
   append_origin_id(encoded_metadata_, origin_id);
-  ASSIGN_OR_RETURN(const LogSequence sequence,
-                   store_.submit_write(write.mutation, encoded_metadata_, listener));
+  const storage::WriteKind kind =
+      write.metadata.stamp.is_essential && !write.metadata.stamp.is_replayed
+          ? storage::WriteKind::essential
+          : storage::WriteKind::ordinary;
+  ASSIGN_OR_RETURN(
+      const LogSequence sequence,
+      store_.submit_write(write.mutation, encoded_metadata_, listener, /*tag=*/0, kind));
   if (write.metadata.stamp.source == MutationSource::read_repair) store_.expedite_sync();
   deliveries_.record_write(write.mutation.key, sequence);
   deliveries_.get_stored_writes().add_write(write, origin_id);

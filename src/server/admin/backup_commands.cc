@@ -37,10 +37,11 @@ Task<Result<>> check_required_files(const backup::Snapshot& snapshot) {
 Task<Result<Json>> execute_list_snapshots(AdminCall& call) {
   const std::string& data_directory = call.node.get_configuration().data_directory;
   const std::string root = backup::get_snapshots_directory(data_directory);
-  CO_RETURN_IF_ERROR(co_await create_directories(root));
-  CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries, co_await list_directory(root));
+  Result<std::vector<DirectoryEntry>> entries = co_await list_directory(root);
+  if (!entries && entries.error().code == ErrorCode::not_found) entries.emplace();
+  CO_RETURN_IF_ERROR(entries);
   Json snapshots = Json::object();
-  for (const DirectoryEntry& entry : entries) {
+  for (const DirectoryEntry& entry : *entries) {
     const std::string directory = root + "/" + entry.name;
     const Result<std::vector<DirectoryEntry>> files = co_await list_directory(directory);
     if (!files) continue;

@@ -18,6 +18,8 @@ constexpr size_t kMaxBatchCapacity = 256_KiB;
 constexpr size_t kMaxUnusedBatchCount = 2;
 // The free space that a node needs at its start, for its state files and their reserves.
 constexpr size_t kStateFileBytes = 1_MiB;
+// Appends need one spare segment, so on a full disk they can fill the other.
+constexpr size_t kMinSpareSegmentCount = 2;
 constexpr Duration kSegmentRetryDelay = 500ms;
 // A flushed segment that stays retained for this long is part of a replica's backlog.
 constexpr Duration kRepackDelay = 5s;
@@ -462,6 +464,14 @@ void CommitLog::retire_segment(LogSegment segment) {
     segment.payload_bytes = 0;
     spare_segments_.push_back(std::move(segment));
     spare_error_.reset();
+  }
+  spares_changed_.notify_all();
+}
+
+void CommitLog::remove_surplus_segments() {
+  if (spare_segments_.size() <= kMinSpareSegmentCount) return;
+  for (; spare_segments_.size() > kMinSpareSegmentCount; spare_segments_.pop_back()) {
+    append_segment(obsolete_segments_, std::move(spare_segments_.back()));
   }
   spares_changed_.notify_all();
 }

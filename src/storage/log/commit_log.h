@@ -100,6 +100,8 @@ class CommitLog {
   // A segment is reused once all its records are flushed and below `first_retained_sequence`.
   void set_flushed_sequence(LogSequence sequence);
   void set_retention(LogSequence first_retained_sequence);
+  // Starts to delete the spare segments that appends do not need soon.
+  void remove_surplus_segments();
   // Makes all present segments be deleted once they are released, and later batches go to new ones.
   // Errors: disk_full, io_error.
   Task<Result<>> begin_erasure();

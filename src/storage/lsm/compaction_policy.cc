@@ -182,6 +182,16 @@ bool has_garbage(const RunFile& file, GarbageRule rule) {
   return rule == GarbageRule::any ? ratio > 0 : ratio >= kSubstantialGarbageRatio;
 }
 
+// Only the horizon that applies to all tokens counts, so that no rewrite leaves what was estimated.
+uint64_t estimate_live_bytes(const SSTable& sstable, uint64_t used_bytes) {
+  const SSTableIndex& index = sstable.get_index();
+  CleanupRule rule = sstable.get_cleanup_rule(index.first_token);
+  rule.replicated_horizon = 0;
+  const double dead_ratio =
+      divide_sizes(index.purge_statistics.estimate_cleanup(0, rule), index.get_uncompressed_size());
+  return static_cast<uint64_t>(used_bytes * std::max(1 - dead_ratio, 0.0));
+}
+
 }  // namespace
 
 CompactionBacklog measure_backlog(const TablePartList& parts, const LsmOptions& options) {
@@ -364,6 +374,27 @@ std::optional<TokenSpan> select_sparse_span(const TableVersion& version,
                                                : 1.0;
                                   })
       ->span;
+}
+
+std::optional<ShrinkTarget> select_shrink_target(const TableMap& tables) {
+  std::optional<ShrinkTarget> target;
+  for (const auto& [table_id, version] : tables) {
+    for (const auto& run : version->runs) {
+      std::map<uint64_t, Run> parts_by_file_number;
+      for (const RunFile& file : run->files) {
+        parts_by_file_number.try_emplace(file.sstable->get_descriptor().file_number, run->id)
+            .first->second.add_file(file);
+      }
+      for (auto& [file_number, part] : parts_by_file_number) {
+        const SSTable& sstable = *part.files.front().sstable;
+        const uint64_t live_bytes = estimate_live_bytes(sstable, part.size_bytes);
+        if (live_bytes > (1 - kSubstantialGarbageRatio) * sstable.get_index().data_size) continue;
+        if (target && target->live_bytes <= live_bytes) continue;
+        target = {table_id, std::make_shared<const Run>(std::move(part)), live_bytes};
+      }
+    }
+  }
+  return target;
 }
 
 std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options) {

@@ -90,6 +90,15 @@ std::optional<SweepTarget> select_sweep_target(const TableMap& tables);
 // If much of the base run's files is no longer used, returns a used span of the worst file.
 std::optional<TokenSpan> select_sparse_span(const TableVersion& version, uint64_t target_file_size);
 
+struct ShrinkTarget {
+  TableId table_id;
+  std::shared_ptr<const Run> run;  // Only the used spans of one SSTable.
+  uint64_t live_bytes = 0;
+};
+// Of the SSTables that a rewrite without any other would make substantially smaller, returns the
+// one whose output needs the least space.
+std::optional<ShrinkTarget> select_shrink_target(const TableMap& tables);
+
 // Returns runs of similar size that should be merged into one, or none. `runs` is in
 // descending order of size.
 std::set<RunId> select_tier_runs(const RunList& runs, const LsmOptions& options);

@@ -299,7 +299,12 @@ Task<> Compactor::run_step_loop() {
   while (true) {
     Semaphore::Permit permit = co_await step_mutex_.acquire();
     has_work_.reset();
-    const Result<bool> has_worked = co_await run_next_step();
+    Result<bool> has_worked = co_await run_next_step();
+    if (!has_worked && has_worked.error().code == ErrorCode::disk_full) {
+      if (Result<bool> has_shrunk = co_await shrink_sstable(); has_shrunk != false) {
+        has_worked = std::move(has_shrunk);
+      }
+    }
     permit.release();
     if (!has_worked) {
       error_count_.increment();
@@ -495,6 +500,20 @@ Task<Result<bool>> Compactor::rewrite_sparse_file() {
   co_return false;
 }
 
+Task<Result<bool>> Compactor::shrink_sstable() {
+  const std::optional<ShrinkTarget> target = select_shrink_target(versions_.get_tables());
+  if (!target) co_return false;
+  SpanList spans;
+  for (const RunFile& file : target->run->files) spans.push_back(file.span);
+  CO_RETURN_IF_ERROR(co_await run_step({.kind = MergeKind::reclaim,
+                                        .table_id = target->table_id,
+                                        .inputs = {target->run},
+                                        .span = {spans.front().first, spans.back().last},
+                                        .included_spans = spans,
+                                        .shrink_target = &*target}));
+  co_return true;
+}
+
 Task<Result<CompactionOutput>> Compactor::merge_step_inputs(const Step& step,
                                                             SSTableWriterOptions writer_options,
                                                             Purger& purger) {
@@ -511,7 +530,8 @@ Task<Result<Token>> Compactor::run_step(Step step) {
   const RunList& current_runs = versions_.get_snapshot(step.table_id)->runs;
   const bool is_base = !current_runs.empty() && target_id == current_runs.front()->id;
   // The margin is for the index, and keeps the writer from ending the file before the input.
-  const uint64_t input_size = measure_span(step.inputs, step.span);
+  const uint64_t input_size =
+      step.shrink_target ? step.shrink_target->live_bytes : measure_span(step.inputs, step.span);
   uint64_t file_size = std::min(get_target_file_size(backlog_, options_),
                                 std::max<uint64_t>(input_size + input_size / 16, kChunkSize));
   if (step.is_resident) {
@@ -526,6 +546,11 @@ Task<Result<Token>> Compactor::run_step(Step step) {
   writer_options.is_rarely_read =
       has_one_role && read_roles_.is_rarely_read(step.table_id, step.span.first);
   if (is_base) writer_options.max_slack_fraction = kMaxBaseSlackFraction;
+  if (step.shrink_target) {
+    writer_options.max_slack_fraction = 0;
+  } else if (admit_merge_) {
+    CO_RETURN_IF_ERROR(co_await admit_merge_(file_size));
+  }
   Purger purger(purge_environment_ ? &*purge_environment_ : nullptr, versions_, step.inputs,
                 step.span);
   CO_ASSIGN_OR_RETURN(const CompactionOutput output,
@@ -538,6 +563,15 @@ Task<Result<Token>> Compactor::run_step(Step step) {
     output.sstable->get_garbage() = {
         .residual_bytes = estimate_garbage(*output.sstable, *purge_environment_),
         .retry_time = get_monotonic_time() + kResidualRetryDelay};
+  }
+  if (output.sstable && step.shrink_target) {
+    // The tombstones of other runs still cover the same rows.
+    const SSTable& input = *step.inputs.front()->files.front().sstable;
+    GarbageEstimate& garbage = output.sstable->get_garbage();
+    garbage.must_be_rewritten = input.get_garbage().must_be_rewritten;
+    garbage.deleted_bytes = static_cast<uint64_t>(
+        static_cast<double>(input.get_garbage().deleted_bytes) *
+        output.sstable->get_index().data_size / (input.get_index().data_size + 1));
   }
   if (step.kind != MergeKind::rolling) {
     (step.kind == MergeKind::tier ? tier_pacer_ : standby_pacer_)

@@ -47,6 +47,9 @@ class Compactor {
   Task<> wait_until_idle();
   // Call once. Until then nothing is purged.
   void enable_purging(PurgeEnvironment environment);
+  void set_merge_admission(std::function<Task<Result<>>(uint64_t)> admit_merge) {
+    admit_merge_ = std::move(admit_merge);
+  }
   // Waits for the current step to end. No other starts while the permit is held.
   Task<Semaphore::Permit> pause_steps();
   // Merges all present runs of the table into one, and purges what it can. Calls must not overlap.
@@ -75,6 +78,8 @@ class Compactor {
     TokenSpan span;
     SpanList included_spans{TokenSpan()};
     bool is_resident = false;
+    // Set for a step of shrink_sstable().
+    const ShrinkTarget* shrink_target = nullptr;
   };
 
   Task<> run_step_loop();
@@ -87,6 +92,9 @@ class Compactor {
   // Removes, at a limited rate, the garbage that is too little for purge_garbage().
   Task<Result<bool>> sweep_garbage();
   Task<Result<bool>> rewrite_sparse_file();
+  // A merge frees its inputs only as it passes their ends, so it may need a file's size for each
+  // run. This needs only the live bytes of one file.
+  Task<Result<bool>> shrink_sstable();
 
   bool has_recent_flush() const;
   bool should_defer_merge(const RollingMerge& merge, TokenSpan span) const;
@@ -135,6 +143,7 @@ class Compactor {
   // position again after a restart, because they skip what was merged recently.
   std::map<std::pair<TableId, MergeKind>, Token> cursors_;
   std::optional<PurgeEnvironment> purge_environment_;
+  std::function<Task<Result<>>(uint64_t)> admit_merge_;
   Semaphore step_mutex_{1};
   // The newest job runs first, so that a long merge does not let small runs accumulate.
   std::list<MergeJob> jobs_;

@@ -117,6 +117,10 @@ void LsmTree::enable_purging(PurgeEnvironment environment) {
   compactor_->enable_purging(std::move(environment));
 }
 
+void LsmTree::set_merge_admission(std::function<Task<Result<>>(uint64_t)> admit_merge) {
+  compactor_->set_merge_admission(std::move(admit_merge));
+}
+
 uint64_t LsmTree::get_target_file_size() const {
   return storage::get_target_file_size(compactor_->get_backlog(), options_);
 }

@@ -77,6 +77,10 @@ class LsmTree {
   Task<Result<>> discard_span(TokenSpan span, std::optional<TableId> only_table_id = {});
   // Call once. Until then compaction purges nothing.
   void enable_purging(PurgeEnvironment environment);
+  // `admit_merge` is called with the size of each merge step's output. While it fails with
+  // disk_full, compaction only rewrites single SSTables that become smaller.
+  void set_merge_admission(std::function<Task<Result<>>(uint64_t)> admit_merge);
+  uint64_t get_target_file_size() const;
   // Removes the files that are kept for recycling.
   Task<> remove_free_files() { return context_.file_pool.remove_surplus_files(0); }
 
@@ -97,7 +101,6 @@ class LsmTree {
 
   explicit LsmTree(LsmOptions options);
   void register_metrics();
-  uint64_t get_target_file_size() const;
   Task<Result<>> add_runs(std::map<TableId, Run> runs, std::optional<std::string> checkpoint);
   Task<> discard_corrupt_span(TableId table_id, uint64_t salt, TokenSpan span);
   Task<> run_file_removal_loop();

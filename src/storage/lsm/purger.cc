@@ -31,6 +31,7 @@ void Purger::begin_partition(const PartitionKey& key) {
   if (environment_ == nullptr) return;
   cleanup_rule_ = first_input_->get_cleanup_rule(key.token);
   if (cleanup_rule_.replicated_horizon <= min_purge_time_) cleanup_rule_.replicated_horizon = 0;
+  if (cleanup_rule_.expiry_horizon <= min_purge_time_) cleanup_rule_.expiry_horizon = 0;
   if (min_purge_time_ == PurgeStatistics::kNever) return;
   key_ = key;
   is_key_recorded_ = has_retained_item_ = false;
@@ -125,7 +126,7 @@ uint64_t estimate_garbage(const SSTable& sstable, const PurgeEnvironment& enviro
            statistics.estimate_cleanup(horizon, rule);
     // Version 1 has no such statistics. One byte makes a requested compaction rewrite the file.
     sum += index.format_version == 1 &&
-           (rule.dropped_columns || statistics.min_purge_time < rule.replicated_horizon);
+           (rule.dropped_columns || statistics.min_purge_time < rule.get_value_horizon());
   }
   // The same makes it apply a changed `compression` option.
   sum += index.compression != sstable.get_context().get_format(index.table_id).compression;

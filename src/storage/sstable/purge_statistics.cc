@@ -29,7 +29,7 @@ uint64_t PurgeStatistics::estimate_garbage(WallSeconds horizon, Timestamp timest
 uint64_t PurgeStatistics::estimate_cleanup(WallSeconds horizon, const CleanupRule& rule) const {
   uint64_t size = 0;
   for (const PurgeBucket& bucket : value_buckets) {
-    if (bucket.max_time < std::max(horizon, rule.replicated_horizon)) size += bucket.size;
+    if (bucket.max_time < std::max(horizon, rule.get_value_horizon())) size += bucket.size;
   }
   for (const ColumnSize& column : column_sizes) {
     if (rule.is_dropped_column(column.column_id)) size += column.size;

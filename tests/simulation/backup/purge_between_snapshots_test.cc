@@ -109,13 +109,16 @@ class PurgeBetweenSnapshotsTest : public BackupFixture {
     const TableId table_id = get_metadata().get_schema().find_table("ks", "u")->table_id;
     const Token token = compute_token(std::string_view("\0\0\0\1", 4));
     const auto can_purge_update = [&](size_t index) {
-      const CleanupRule rule =
-          cluster_.get_first_core(index).purge_gate->get_cleanup_rule(table_id, token);
+      const CleanupRule rule = simulation_.run_task(cluster_.get_machine(index), [&] {
+        return cluster_.get_first_core(index).purge_gate->get_cleanup_rule(table_id, token);
+      });
       return rule.timestamp_floor >= time_before_update &&
              rule.replicated_horizon > time_before_update / 1'000'000 + 1;
     };
-    ASSERT_TRUE(
-        simulation_.run_until([&] { return can_purge_update(0) && can_purge_update(1); }, 1min));
+    for (Duration elapsed{}; !can_purge_update(0) || !can_purge_update(1); elapsed += 10ms) {
+      ASSERT_LT(elapsed, 1min);
+      simulation_.run_for(10ms);
+    }
     for (const size_t index : {0, 1}) ASSERT_OK(run_command(index, "compact"));
     ASSERT_EQ(finished_count, 0);
     ASSERT_TRUE(simulation_.run_until([&] { return finished_count == 2; }, 5min));

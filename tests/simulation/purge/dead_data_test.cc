@@ -66,9 +66,17 @@ class DeadDataTest : public PurgeFixture {
   }
 };
 
-TEST_F(DeadDataTest, DropsAnExpiredValueOnlyAfterARound) {
+TEST_F(DeadDataTest, DropsAnExpiredValueWithoutARoundAfterFourMargins) {
   write_to_all("INSERT INTO t (k, c, v) VALUES ('a', 1, 'secret') USING TTL 5");
-  advance_clocks(1h);
+  advance_clocks(5 * kMargin);
+  compact_node(1);
+  EXPECT_THAT(read_from_disk(1), Not(HasSubstr("secret")));
+  expect_no_repairs();
+}
+
+TEST_F(DeadDataTest, DropsARecentlyExpiredValueOnlyAfterARound) {
+  write_to_all("INSERT INTO t (k, c, v) VALUES ('a', 1, 'secret') USING TTL 5");
+  advance_clocks(4 * kMargin - 1min);
   compact_node(1);
   EXPECT_THAT(read_stored_partition(1, "a"), HasSubstr("secret"));
   ASSERT_OK(run_round("a"));

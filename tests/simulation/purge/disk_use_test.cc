@@ -1,6 +1,4 @@
 // Disk use under expiring writes, on whole nodes.
-#include <gtest/gtest-spi.h>
-
 #include "cql/query_processor.h"
 #include "simulation/fixtures/purge_fixture.h"
 
@@ -63,10 +61,9 @@ TEST_F(DiskUseTest, TierMergesDoNotStarvePurgingOnASlowDisk) {
   EXPECT_LT(measure_peak_bytes(13ms), kMaxBytes);
 }
 
-// A known issue: compaction does not keep up at this latency, and nothing slows the writes.
-TEST_F(DiskUseTest, DiskUseGrowsOnASlowerDisk) {
-  const double peak_bytes = measure_peak_bytes(20ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_bytes, kMaxBytes), "peak_bytes");
+// At this latency, purge rounds fall behind.
+TEST_F(DiskUseTest, ExpiredValuesAreRemovedOnASlowerDisk) {
+  EXPECT_LT(measure_peak_bytes(20ms), kMaxBytes);
 }
 
 }  // namespace
