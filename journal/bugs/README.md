@@ -28,8 +28,9 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An abandoned job damaged a later backup of its name](backup/abandoned-job.md)
 - [A backup had parts of batches after an alias had removed a table](backup/alias-changed-during-backup.md)
 - [One archived backup broke `list`](backup/archived-backup-breaks-list.md)
-- [An intact backup from around the first purge round is incomplete](backup/backup-around-the-first-purge-round.md)
+- [An intact backup from around the first purge round was incomplete](backup/backup-around-the-first-purge-round.md)
 - [A backup lacked the writes of another datacenter](backup/backup-omits-datacenter.md)
+- [No snapshot beside logged batches passed `check-restore`](backup/batch-file-dates-snapshot-at-zero.md)
 - [A restore wrote a saved batch apart from its partition](backup/batch-restored-apart-from-partition.md)
 - [A backup had a batch without the writes that preceded it](backup/batch-without-earlier-writes.md)
 - [check-restore reported partial tables as complete](backup/check-restore-completeness.md)

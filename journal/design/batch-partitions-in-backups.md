@@ -47,7 +47,7 @@ client's batch failed with `Overloaded`. Each read now starts on its owning core
 - One node reads all those partitions. If the cluster's batches outpace it, they are throttled until it has caught up.
 - Each node's snapshot has all partitions that any batch has written since its oldest hold, and an incremental one does not compare them with its base.
 - A large partition that batches keep changing is saved about three times. A row above 127 MiB in it now fails a snapshot too.
-- A quorum may lack a deletion at `ONE`. So a snapshot with such partitions counts as having only the deletions before the purge horizon.
+- A quorum may lack a deletion at `ONE`. So such a partition from another node's range counts as having only the deletions before [that range's purge horizon](../bugs/backup/batch-file-dates-snapshot-at-zero.md).
 
 ## Measurements
 

@@ -198,6 +198,10 @@ bool may_have_purged(const Contribution& snapshot, TokenSpan span, int64_t time,
                      WallSeconds assumed_end_time) {
   const auto grace = snapshot.origin->gc_grace_seconds.find(snapshot.table->source_id);
   if (grace == snapshot.origin->gc_grace_seconds.end()) return false;
+  if (const auto first_write = snapshot.origin->first_write_times.find(snapshot.table->source_id);
+      first_write != snapshot.origin->first_write_times.end()) {
+    time = std::max<int64_t>(time, first_write->second);
+  }
   const std::vector<ReplicatedRange>& ranges = snapshot.placement->ranges;
   for (auto range = std::ranges::lower_bound(ranges, span.first, {},
                                              [](const auto& each) { return each.span.last; });
@@ -232,17 +236,18 @@ Task<std::vector<std::string>> list_outdated_snapshots(
     const SnapshotOrigin& origin = *snapshot.origin;
     const bool needs_later_deletions = origin.start_microseconds < backup_microseconds ||
                                        can_mix_tombstones_and_values(*snapshot.table, target);
-    for (const ReplicatedRange& range : snapshot.placement->ranges) {
+    for (const ReplicatedRange* range :
+         origin.list_saved_ranges(snapshot.table->source_keyspace, snapshot.table->source_id)) {
       co_await yield_if_needed();
-      if (range.is_caught_up && !needs_later_deletions) continue;
-      const int64_t time = range.delivered_time.value_or(origin.start_microseconds / 1'000'000);
+      if (range->is_caught_up && !needs_later_deletions) continue;
+      const int64_t time = range->delivered_time.value_or(origin.start_microseconds / 1'000'000);
       const auto lacks_tombstones = [&](const auto& entry) {
         const SnapshotOrigin& other = *entry.second.origin;
         // No write follows a drop, however late a node learns of it.
         if (origin.is_automatic() && other.is_automatic()) return false;
         return (other.node_id != origin.node_id ||
                 other.start_microseconds != origin.start_microseconds) &&
-               may_have_purged(entry.second, range.span, time, assumed_end_time);
+               may_have_purged(entry.second, range->span, time, assumed_end_time);
       };
       if (std::ranges::none_of(backup, lacks_tombstones)) continue;
       descriptions.insert(fmt::format("'{}' of {}", origin.name,

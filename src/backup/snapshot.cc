@@ -532,6 +532,7 @@ Task<Result<SnapshotSummary>> create_snapshot(BackupContext& context,
   record_final_horizons(context, manifest.schema, origin);
   record_former_horizons(context, manifest.schema, origin);
   co_await record_delivered_times(context, origin, start_time.has_value());
+  co_await record_first_write_times(context, manifest.schema, origin);
   ProgressCounter progress(request.report_progress);
   SnapshotBatches batches(context, snapshot, request.name.value_or(""),
                           request.allows_stale_schema);

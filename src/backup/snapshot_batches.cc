@@ -131,7 +131,8 @@ Task<Result<>> SnapshotBatches::write_batch_file(ProgressCounter& progress) {
   CO_RETURN_IF_ERROR(co_await confirm_holds());
   if (list_batch_logs_of_keyspaces(get_schema(context_), keyspaces_).empty()) co_return Result<>();
   // The replicas that are read may lack a deletion that has not reached a quorum.
-  const WallSeconds delivered_time = find_min_horizon(context_);
+  const std::vector<ReplicatedRange> ring = co_await fetch_ring_horizons(context_, origin_);
+  std::set<size_t> saved_range_indexes;
   CO_ASSIGN_OR_RETURN(auto file, co_await SnapshotFile<SnapshotBatchRecord>::create(snapshot_, 0));
   SnapshotBatchRecord record;
   size_t record_bytes = 0;
@@ -143,6 +144,14 @@ Task<Result<>> SnapshotBatches::write_batch_file(ProgressCounter& progress) {
     co_return Result<>();
   };
   const auto append_part = [&](const TableSchema& table, PartitionPart part) -> Task<Result<>> {
+    // For its own ranges, the snapshot's data files have the deletions.
+    if (const Token token = compute_token(part.key);
+        !origin_.has_replicated_token(table.keyspace, token)) {
+      const auto range = std::ranges::lower_bound(ring, token, {},
+                                                  [](const auto& each) { return each.span.last; });
+      saved_range_indexes.insert(range - ring.begin());
+      origin_.batch_table_ids.insert(table.table_id);
+    }
     record.parts.push_back({table.table_id, std::string(part.key), ByteBuffer(part.data),
                             part.is_first, part.is_last});
     record_bytes += sizeof(TableId) + part.key.size() + part.data.size();
@@ -155,12 +164,7 @@ Task<Result<>> SnapshotBatches::write_batch_file(ProgressCounter& progress) {
   CO_RETURN_IF_ERROR(co_await file.sync_data());
   CO_RETURN_IF_ERROR(co_await confirm_holds());
   snapshot_.manifest.batch_file_sizes = {file.get_offset()};
-  if (file.get_offset() == 0) co_return Result<>();
-  for (auto& [keyspace, placement] : origin_.placements) {
-    for (ReplicatedRange& range : placement.ranges) {
-      range.delivered_time = std::min(range.delivered_time, std::optional(delivered_time));
-    }
-  }
+  for (const size_t index : saved_range_indexes) origin_.batch_ranges.push_back(ring[index]);
   co_return Result<>();
 }
 

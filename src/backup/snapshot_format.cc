@@ -11,7 +11,7 @@
 namespace widecore::backup {
 namespace {
 
-constexpr RecordFormat kManifestFormat{"WCSNAPMF", 7};
+constexpr RecordFormat kManifestFormat{"WCSNAPMF", 8};
 // One sync of a whole file could occupy the disk for seconds.
 constexpr uint64_t kSyncStepBytes = 8_MiB;
 constexpr size_t kMaxNameSize = 200;

@@ -18,6 +18,7 @@ namespace {
 
 constexpr Duration kDeliveryTimeout = 8s;
 constexpr Duration kStateTimeout = 10s;
+constexpr Duration kOptionalStateTimeout = 2s;
 
 // Returns true if `peer` has every write that `holder` had at the call. One is the local node.
 Task<bool> check_delivery(BackupContext& context, NodeId holder, NodeId peer) {
@@ -48,10 +49,61 @@ WallSeconds subtract_margins(BackupContext& context, const SnapshotOrigin& origi
       0, origin.start_microseconds / 1'000'000 - margin_count * context.purge_margin.count());
 }
 
+// Merges the states of `peers` into `merged`. Returns whether all have answered.
+Task<bool> merge_peer_states(BackupContext& context, std::set<NodeId> peers,
+                             convergence::PurgeState& merged) {
+  const BackupServices& services = context.get_services();
+  const auto metadata = services.cluster.get_metadata();
+  size_t answer_count = 0;
+  const auto merge_state = [&](NodeId peer) -> Task<> {
+    if (!services.cluster.is_node_up(peer)) co_return;
+    const auto state = co_await services.rpc.call(metadata->get_node(peer).get_endpoint(),
+                                                  convergence::PurgeStateRequest(),
+                                                  get_monotonic_time() + kOptionalStateTimeout);
+    if (!state || !*state) co_return;
+    merged.merge_from(**state);
+    ++answer_count;
+  };
+  WaitGroup calls;
+  for (const NodeId peer : peers) calls.spawn(merge_state(peer));
+  co_await calls.wait();
+  co_return answer_count == peers.size();
+}
+
 }  // namespace
 
-WallSeconds find_min_horizon(BackupContext& context) {
-  return find_horizon_bounds(context, storage::TokenSpan{}).first;
+Task<std::vector<ReplicatedRange>> fetch_ring_horizons(BackupContext& context,
+                                                       const SnapshotOrigin& origin) {
+  std::set<NodeId> peers;
+  for (const auto& [keyspace, placement] : origin.placements) {
+    peers.insert(placement.replica_nodes.begin(), placement.replica_nodes.end());
+  }
+  peers.erase(origin.node_id);
+  convergence::PurgeState state = context.get_services().purge_gate.get_state();
+  co_await merge_peer_states(context, std::move(peers), state);
+  std::vector<ReplicatedRange> ranges;
+  for (Token first = kMinToken;; first = ranges.back().span.last + 1) {
+    const Token last = state.find_range_end(first);
+    const WallSeconds time = state.get_range_state(first).horizon.time;
+    if (ranges.empty() || ranges.back().delivered_time != time) {
+      ranges.push_back({.span = {first, last}, .delivered_time = time});
+    }
+    ranges.back().span.last = last;
+    if (last == kMaxToken) co_return ranges;
+  }
+}
+
+Task<> record_first_write_times(BackupContext& context, const Schema& schema,
+                                SnapshotOrigin& origin) {
+  convergence::PurgeState state = context.get_services().purge_gate.get_state();
+  // This node may have got an earlier write from another replica, at any time.
+  if (!co_await merge_peer_states(context, list_other_replicas(origin), state)) co_return;
+  for (const auto& table : list_tables(schema)) {
+    const std::optional<WallSeconds> time = state.find_first_write_time(table->table_id);
+    // A restore writes deletions of any age.
+    if (time && !state.has_hold_time(table->table_id))
+      origin.first_write_times[table->table_id] = *time;
+  }
 }
 
 Task<> record_delivered_times(BackupContext& context, SnapshotOrigin& origin,
@@ -182,8 +234,7 @@ Task<Result<convergence::PurgeState>> fetch_purge_state(BackupContext& context,
 bool may_have_purged_deletions(BackupContext& context, const convergence::PurgeState& state,
                                const SnapshotOrigin& origin, const TableSchema& source,
                                const TableSchema& target) {
-  const auto placement = origin.placements.find(source.keyspace);
-  if (placement == origin.placements.end()) return false;
+  if (!origin.placements.contains(source.keyspace)) return false;
   const Uuid& cluster_id = context.get_services().cluster.get_metadata()->get_topology().cluster_id;
   const bool is_own_table = origin.cluster_id == cluster_id && source.table_id == target.table_id;
   WallSeconds grace = target.options.gc_grace_seconds;
@@ -198,22 +249,25 @@ bool may_have_purged_deletions(BackupContext& context, const convergence::PurgeS
   // Release 0.4.0 and earlier dated a snapshot by any clock.
   const bool is_dated_in_future =
       subtract_margins(context, origin, 2) > context.clock.get_median_seconds();
-  return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
-    const WallSeconds delivered_time =
-        is_dated_in_future ? 0
-                           : range.delivered_time.value_or(subtract_margins(context, origin, 1));
-    const WallSeconds time = std::max(first_write_time.value_or(0), delivered_time);
-    if (counts_former_horizon && former_horizon > time) return true;
-    const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
-      return range_state.horizon.get_table_horizon(target.table_id, grace) > time;
-    };
-    // Without earlier writes, a span under a hold has purged nothing.
-    return std::ranges::any_of(
-        state.list_matching_spans(state, range.span, is_purged), [&](storage::TokenSpan span) {
-          return first_write_time ||
-                 state.get_purge_horizon(target.table_id, span.first, grace) != 0;
-        });
-  });
+  return std::ranges::any_of(
+      origin.list_saved_ranges(source.keyspace, source.table_id),
+      [&](const ReplicatedRange* range) {
+        const WallSeconds delivered_time =
+            is_dated_in_future
+                ? 0
+                : range->delivered_time.value_or(subtract_margins(context, origin, 1));
+        const WallSeconds time = std::max(first_write_time.value_or(0), delivered_time);
+        if (counts_former_horizon && former_horizon > time) return true;
+        const auto is_purged = [&](const auto& range_state, const auto& /*other*/) {
+          return range_state.horizon.get_table_horizon(target.table_id, grace) > time;
+        };
+        // Without earlier writes, a span under a hold has purged nothing.
+        return std::ranges::any_of(
+            state.list_matching_spans(state, range->span, is_purged), [&](storage::TokenSpan span) {
+              return first_write_time ||
+                     state.get_purge_horizon(target.table_id, span.first, grace) != 0;
+            });
+      });
 }
 
 }  // namespace widecore::backup

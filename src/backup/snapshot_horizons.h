@@ -42,7 +42,14 @@ bool may_have_purged_deletions(BackupContext& context, const convergence::PurgeS
 Task<> confirm_counter_deliveries(BackupContext& context, const Schema& schema,
                                   SnapshotOrigin& origin);
 
-// Returns a time before which all replicas of all ranges have every deletion.
-WallSeconds find_min_horizon(BackupContext& context);
+// Divides the whole ring into ascending ranges, each with a delivered_time before which all of its
+// replicas have every deletion. A node has a horizon only for its own ranges, so this asks the
+// others.
+Task<std::vector<ReplicatedRange>> fetch_ring_horizons(BackupContext& context,
+                                                       const SnapshotOrigin& origin);
+
+// Sets first_write_times, if all other replicas answer. Call it after record_final_horizons().
+Task<> record_first_write_times(BackupContext& context, const Schema& schema,
+                                SnapshotOrigin& origin);
 
 }  // namespace widecore::backup

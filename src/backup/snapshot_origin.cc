@@ -33,6 +33,21 @@ bool SnapshotOrigin::is_caught_up_token(std::string_view keyspace, Token token) 
   return range != nullptr && range->is_caught_up;
 }
 
+bool SnapshotOrigin::has_replicated_token(std::string_view keyspace, Token token) const {
+  const auto placement = placements.find(keyspace);
+  return placement != placements.end() && find_range(placement->second, token) != nullptr;
+}
+
+std::vector<const ReplicatedRange*> SnapshotOrigin::list_saved_ranges(std::string_view keyspace,
+                                                                      TableId table_id) const {
+  std::vector<const ReplicatedRange*> ranges;
+  for (const ReplicatedRange& range : placements.find(keyspace)->second.ranges)
+    ranges.push_back(&range);
+  if (!batch_table_ids.contains(table_id)) return ranges;
+  for (const ReplicatedRange& range : batch_ranges) ranges.push_back(&range);
+  return ranges;
+}
+
 bool SnapshotOrigin::is_damaged_token(std::string_view keyspace, Token token,
                                       uint32_t replication_factor) const {
   const auto has_token = [&](storage::TokenSpan span) {

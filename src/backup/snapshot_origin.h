@@ -55,9 +55,16 @@ struct SnapshotOrigin {
   std::set<std::string> batch_keyspaces{};  // Those that have had a logged batch.
   // That of its newest hold, from which on the batches that it may lack are retained.
   uint64_t newest_hold_change_count = 0;
+  // From version 8 on: the spans outside its own ranges from which the batch file has partitions,
+  // and their tables. A quorum has only the deletions that precede ReplicatedRange::delivered_time.
+  std::vector<ReplicatedRange> batch_ranges{};
+  std::set<TableId> batch_table_ids{};
+  // From version 8 on: a time before all deletions of its ranges, for the tables that have one.
+  std::map<TableId, WallSeconds> first_write_times{};
   WIDECORE_FIELDS(name, cluster_id, node_id, start_microseconds, is_intact, node_addresses,
                   placements, lost_spans, gc_grace_seconds, is_pending, hold_change_count,
-                  batch_keyspaces, newest_hold_change_count)
+                  batch_keyspaces, newest_hold_change_count, batch_ranges, batch_table_ids,
+                  first_write_times)
 
   uint64_t compute_snapshot_id() const;
   // Whether the node's rows of `token` belong in no backup: it was no replica, so it did not get
@@ -67,6 +74,10 @@ struct SnapshotOrigin {
   // purged. `replication_factor` is the total that the keyspace had in the snapshot.
   bool is_damaged_token(std::string_view keyspace, Token token, uint32_t replication_factor) const;
   bool is_caught_up_token(std::string_view keyspace, Token token) const;
+  bool has_replicated_token(std::string_view keyspace, Token token) const;
+  // Returns the ranges from which the snapshot may have rows of a table. It needs a placement.
+  std::vector<const ReplicatedRange*> list_saved_ranges(std::string_view keyspace,
+                                                        TableId table_id) const;
   // Whether a DROP or TRUNCATE made the snapshot, which dates it to the end of a second.
   bool is_automatic() const { return (start_microseconds + 1) % 1'000'000 == 0; }
 };

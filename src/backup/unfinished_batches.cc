@@ -32,14 +32,10 @@ struct SavedBatchQuery {
 std::vector<std::string> list_local_buckets(const cluster::ClusterMetadata& metadata,
                                             const SnapshotOrigin& origin, const TableSchema& log) {
   const auto is_replica = [&](Token token) {
-    const auto placement = origin.placements.find(log.keyspace);
-    if (placement == origin.placements.end()) {
-      return std::ranges::count(metadata.find_replica_map(log.keyspace)->get_replicas(token),
-                                origin.node_id) != 0;
-    }
-    return std::ranges::any_of(placement->second.ranges, [&](const ReplicatedRange& range) {
-      return range.span.overlaps_span({token, token});
-    });
+    if (origin.placements.contains(log.keyspace))
+      return origin.has_replicated_token(log.keyspace, token);
+    const auto replica_map = metadata.find_replica_map(log.keyspace);
+    return std::ranges::count(replica_map->get_replicas(token), origin.node_id) != 0;
   };
   std::vector<std::string> keys;
   for (int bucket = 0; bucket < cql::kBucketCount; ++bucket) {
@@ -89,6 +85,9 @@ class BatchFileWriter {
     if (record_bytes_ != 0) CO_RETURN_IF_ERROR(co_await append_record());
     if (!file_) co_return Result<>();
     snapshot_.manifest.batch_file_sizes = {file_->get_offset()};
+    // The mutations may have any token, and are dated like the rest of the snapshot.
+    snapshot_.manifest.origin->batch_ranges = {ReplicatedRange()};
+    snapshot_.manifest.origin->batch_table_ids = {table_id_};
     CO_RETURN_IF_ERROR(co_await file_->sync_data());
     co_return co_await sync_directory(snapshot_.directory);
   }

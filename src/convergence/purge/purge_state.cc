@@ -19,6 +19,11 @@ const RangePurgeState& PurgeState::get_range_state(Token token) const {
   return next == ranges_.begin() ? kInitialState : std::prev(next)->second;
 }
 
+Token PurgeState::find_range_end(Token token) const {
+  const auto next = ranges_.upper_bound(token);
+  return next == ranges_.end() ? kMaxToken : next->first - 1;
+}
+
 WallSeconds PurgeState::get_purge_horizon(TableId table_id, Token token,
                                           WallSeconds gc_grace_seconds) const {
   const PurgeHorizon& horizon = get_range_state(token).horizon;

@@ -88,6 +88,8 @@ class PurgeState {
   // round raises a horizon until its cutoff for replays is later.
   WallSeconds get_backward_step_time() const { return backward_step_time_; }
   const RangePurgeState& get_range_state(Token token) const;
+  // The last token that certainly has the state of `token`.
+  Token find_range_end(Token token) const;
   // PurgeHorizon::get_table_horizon() of the token's range, or 0 while the table has a hold.
   WallSeconds get_purge_horizon(TableId table_id, Token token, WallSeconds gc_grace_seconds) const;
   bool has_hold_time(TableId table_id) const { return hold_times_.contains(table_id); }

@@ -450,8 +450,8 @@ TEST_F(PurgeBetweenSnapshotsTest, SnapshotBeforeTheFirstPurgeRoundIsRestored) {
   EXPECT_EQ(get_command_error(0, "restore", {{"name", "backup"}}), "");
 }
 
-// A known issue: a snapshot does not record that bound.
-TEST_F(PurgeBetweenSnapshotsTest, KnownIssueSnapshotsAroundTheFirstPurgeRoundAreIncomplete) {
+// The later snapshot records that bound.
+TEST_F(PurgeBetweenSnapshotsTest, SnapshotsAroundTheFirstPurgeRoundAreComplete) {
   execute_queries(
       {"CREATE TABLE ks.t (k int PRIMARY KEY, v int)", "INSERT INTO ks.t (k, v) VALUES (1, 1)"});
   cluster_.get_machine(2).cut_power();
@@ -463,8 +463,18 @@ TEST_F(PurgeBetweenSnapshotsTest, KnownIssueSnapshotsAroundTheFirstPurgeRoundAre
   execute_queries({"TRUNCATE ks.t"});
   run_on_all_nodes("restore", {{"name", "backup"}});
   ASSERT_THAT(select_rows(kSelectAll), ElementsAre(R"({"k": 1, "v": 1})"));
-  const std::string error = get_command_error(0, "check-restore");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "may lack deletions");
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+}
+
+TEST_F(PurgeBetweenSnapshotsTest, SnapshotFromBeforeTheFirstPurgeRoundCanBeOutdated) {
+  create_row();
+  cluster_.get_machine(1).cut_power();
+  simulation_.run_for(5s);
+  take_snapshot(2);
+  start_node(1);
+  purge_row();
+  finish_backup_after_purge_and_restore();
+  EXPECT_THAT(get_command_error(0, "check-restore"), HasSubstr(kOutdatedMessage));
 }
 
 // A known issue: a purged tombstone leaves no trace.

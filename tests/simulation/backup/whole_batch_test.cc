@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "backup/snapshot_format.h"
 #include "cluster/cluster_service.h"
 #include "cql/execution/batch_log.h"
 #include "cql/query_processor.h"
@@ -236,6 +237,78 @@ TEST_F(WholeBatchTest, ConsecutiveSnapshotsUnderLoadHaveNoPartialBatch) {
   run_on_all_nodes("restore", {{"name", "monday"}});
   EXPECT_OK(run_command(0, "check-restore"));
   expect_whole_batches(100);
+}
+
+// A node has no purge horizon for the ranges of others, whose partitions its batch file has.
+TEST_F(WholeBatchTest, SnapshotsUnderLoadAfterAPurgeRoundAreComplete) {
+  execute_queries(
+      {"CREATE TABLE ks.wide (k int PRIMARY KEY, a int, b int) WITH gc_grace_seconds = 20",
+       "ALTER TABLE ks.debits WITH gc_grace_seconds = 20",
+       "ALTER TABLE ks.credits WITH gc_grace_seconds = 20",
+       "INSERT INTO ks.wide (k, a, b) VALUES (1, 1, 1)"});
+  send_batches(10);
+  simulation_.run_for(1min);
+  for (const size_t node : cluster_.list_active_nodes()) {
+    run_command_beside_batches(node, "snapshot", {{"name", "monday"}});
+  }
+  run_on_all_nodes("restore", {{"name", "monday"}});
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+  truncate_tables();
+  execute_queries({"TRUNCATE ks.wide"});
+  run_on_all_nodes("restore", {{"name", "monday"}});
+  EXPECT_EQ(get_command_error(0, "check-restore"), "");
+  expect_whole_batches(10);
+}
+
+TEST_F(WholeBatchTest, SnapshotRecordsTheHorizonsOfOtherNodesForItsBatchFile) {
+  send_batches(1);
+  simulation_.run_for(1min);
+  ASSERT_OK(run_command(1, "snapshot", {{"name", "monday"}}));
+  send_batches(30);
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "monday"}}));
+  const Result<backup::Snapshot> snapshot = simulation_.run_task(
+      cluster_.get_machine(0), [] { return backup::load_snapshot("/data", "monday"); });
+  ASSERT_OK(snapshot);
+  const backup::SnapshotOrigin& origin = *snapshot->manifest.origin;
+  const auto get_table_id = [&](std::string_view name) {
+    return get_metadata().get_schema().find_table("ks", name)->table_id;
+  };
+  const auto covers_token = [&](std::string_view table, Token token) {
+    return std::ranges::any_of(origin.list_saved_ranges("ks", get_table_id(table)),
+                               [&](const backup::ReplicatedRange* range) {
+                                 EXPECT_GT(range->delivered_time, 0);
+                                 return range->span.overlaps_span({token, token});
+                               });
+  };
+  int foreign_count = 0;
+  for (int number = 2; number <= batch_count_; ++number) {
+    const Token token = compute_token(std::string{0, 0, 0, static_cast<char>(number)});
+    EXPECT_TRUE(covers_token("debits", token));
+    if (!covers_token("t", token)) ++foreign_count;
+  }
+  EXPECT_GT(foreign_count, 0);
+}
+
+TEST_F(WholeBatchTest, SnapshotWithOnlyABatchFileRevivesNoPurgedRow) {
+  send_batches(1);
+  ASSERT_OK(run_command(1, "snapshot", {{"name", "monday"}, {"table", "ks.debits"}}));
+  send_batches(30);
+  ASSERT_OK(run_command(0, "snapshot", {{"name", "monday"}, {"table", "ks.debits"}}));
+  // The snapshot is then like that of a node in a datacenter without replicas.
+  ASSERT_OK(simulation_.run_task(cluster_.get_machine(0), []() -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(auto snapshot, co_await backup::load_snapshot("/data", "monday"));
+    snapshot.manifest.origin->placements.at("ks").ranges.clear();
+    co_return co_await backup::write_snapshot_manifest(snapshot);
+  }));
+  for (int number = 1; number <= batch_count_; ++number) {
+    ASSERT_OK(send_query(fmt::format("DELETE FROM ks.debits WHERE k = {}", number)));
+  }
+  run_on_all_nodes("flush");
+  simulation_.run_for(11min);
+  run_on_all_nodes("compact");
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "monday"}}),
+              HasSubstr("may have purged deletions"));
+  EXPECT_THAT(select_numbers("debits"), IsEmpty());
 }
 
 TEST_F(WholeBatchTest, SnapshotsWithoutACommonHoldAreIncomplete) {
