@@ -66,6 +66,25 @@ TEST_F(SuspensionTest, DrainedNodeStaysSuspendedUntilItsNextStart) {
   EXPECT_TRUE(wait_for_suspension_count(0, 1s));
 }
 
+TEST_F(SuspensionTest, ClusterRebootsAfterItsNodesWereStoppedOneAtATime) {
+  start_nodes(5);
+  for (const size_t index : {4, 3, 2, 1, 0}) {
+    run_on_node(index, 0, [](auto& node) {
+      return node.cluster->announce_liveness(cluster::Liveness::down);
+    });
+    machines_[index]->cut_power();
+    simulation_.run_for(20s);
+  }
+  for (size_t index = 0; index < 5; ++index) {
+    start_node(index);
+    simulation_.run_for(20s);
+  }
+  for (size_t index = 0; index < 5; ++index) ASSERT_NO_FATAL_FAILURE(wait_for_recovery(index));
+  ASSERT_TRUE(wait_for_suspension_count(0, 20s));
+  simulation_.run_for(5s);
+  EXPECT_EQ(count_failed_reads(4, ConsistencyLevel::all, 1), 0);
+}
+
 TEST_F(SuspensionTest, PartitionedDatacenterServesWhileItsLinkFlaps) {
   start_datacenters(3, 2, make_settings(3, 2));
   write_all_keys(1);
