@@ -146,6 +146,10 @@ Task<> ForwardingHandler::serve_request(rpc::Responder responder, ByteBuffer pay
                                         bool is_increment, Semaphore::Permit /*permit*/) {
   const Result<ByteBuffer> response = co_await execute_request(payload, is_increment);
   if (!response) co_return responder.send_error(response.error());
+  // Only a read has a large successful outcome, so no applied write is refused.
+  const bool is_success =
+      response->view().starts_with(static_cast<char>(ForwardedOutcome::success));
+  if (is_success && responder.refuse_if_congested(response->size())) co_return;
   responder.send_response([&](ByteBuffer& output) { output.append(*response); });
 }
 

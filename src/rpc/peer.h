@@ -166,6 +166,10 @@ class Responder {
     }
   }
   void send_error(const Error& error) const;
+  // Call before the response to a read, since many may have been accepted while the send queue had
+  // room. If the response is large, and the queue is now too full for new calls, this answers with
+  // `overloaded` and returns true.
+  bool refuse_if_congested(size_t response_bytes) const;
   // Like Peer::expedite_output(), for the response that was just queued.
   void expedite_output() const {
     if (Connection* connection = peer_->find_connection(connection_id_))

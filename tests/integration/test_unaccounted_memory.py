@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import pytest
 
-from harness.cluster import ClusterOptions, LocalCluster, Node
+from harness.cluster import ClusterOptions, LocalCluster, Node, wait_until
 from harness.frames import make_execute_frame, make_query_frame, prepare_statement
 from harness.known_issues import assert_promise, expect_failure
 from harness.memory import assert_memory_promise
@@ -71,11 +71,8 @@ def test_writes_that_return_to_the_queue_are_applied_once(node: Node) -> None:
             assert 2000 < len(connection.exchange_frame(query).body) < 4000
 
 
-@pytest.mark.parametrize("pauses_peers", [False, True])
-def test_large_results_after_small_ones_stay_within_the_memory_limit(
-    start_cluster: Callable[[ClusterOptions], LocalCluster], pauses_peers: bool
-) -> None:
-    node, *peers = start_cluster(ClusterOptions(3, 1, "128M", LONG_TIMEOUTS)).nodes
+def create_large_partitions(node: Node) -> None:
+    """Keys 0 to 9 have 2 MB each."""
     create_tables(node, 3, "t (k int, c int, v blob, PRIMARY KEY (k, c))")
     value = os.urandom(1_000_000).hex()
     inserts = (
@@ -84,6 +81,50 @@ def test_large_results_after_small_ones_stay_within_the_memory_limit(
         for row in range(2)
     )
     execute_statements(node, inserts)
+
+
+def test_responses_for_a_paused_coordinator_stay_within_the_memory_limit(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    node, _, replica = start_cluster(ClusterOptions(3, 1, "128M", LONG_TIMEOUTS)).nodes
+    create_large_partitions(node)
+    read_count = 300
+    with connect_to_core(node) as connection:
+        select = prepare_statement(connection, "SELECT v FROM ks.t WHERE k = ? BYPASS CACHE")
+        for key in range(1000, 1100):
+            frame = make_execute_frame(select, [key.to_bytes(4)], level="ALL")
+            assert exchange_frames(connection, [frame]) == []
+        initial_count = replica.sum_metric("widecore_replica_requests_total", operation="read")
+        replica.send_signal(signal.SIGSTOP)
+        frames = (
+            make_execute_frame(select, [(stream % 10).to_bytes(4)], stream, "ALL").encode()
+            for stream in range(read_count)
+        )
+        connection.socket.sendall(b"".join(frames))
+        wait_until(
+            lambda: node.sum_metric("widecore_cql_requests_in_flight") > 0, "the reads have started"
+        )
+        node.send_signal(signal.SIGSTOP)
+        replica.send_signal(signal.SIGCONT)
+        wait_until(
+            lambda: (
+                replica.sum_metric("widecore_replica_requests_total", operation="read")
+                > initial_count
+            ),
+            "the replica has received reads",
+        )
+        wait_until(
+            lambda: not replica.describe_member(node)["is_up"], "the coordinator counts as down"
+        )
+    assert_memory_promise(replica)
+
+
+@pytest.mark.parametrize("pauses_peers", [False, True])
+def test_large_results_after_small_ones_stay_within_the_memory_limit(
+    start_cluster: Callable[[ClusterOptions], LocalCluster], pauses_peers: bool
+) -> None:
+    node, *peers = start_cluster(ClusterOptions(3, 1, "128M", LONG_TIMEOUTS)).nodes
+    create_large_partitions(node)
     with connect_to_core(node) as connection:
         select = prepare_statement(connection, "SELECT v FROM ks.t WHERE k = ?")
 

@@ -5,8 +5,10 @@
 **Cause.** A round had a state of about 500 bytes for every counter of every row, and all partitions ran their rounds at once.
 
 **Fix.** Only counters with a delta or stored cells have a state. The others still add their row's tombstone to the row set id, so the ids are those of the earlier code.
-A round first reserves memory for all counters of its rows, because it cannot know how many are stored. One that needs over a sixteenth of the core's memory, and over 32 MiB, is refused before its write.
+A round reserves memory for its deltas, and for each result before it decodes it. If that fails, it frees everything, waits, and starts again. One that needs over a sixteenth of the core's memory, and over 32 MiB, is refused before its write.
 Without the sparse states, that limit would have refused 500 rows of 144 counters, of which one changes.
+
+The first version reserved all counters of all rows in advance. Rounds of 200 rows that used one of 48 counters then ran two at a time, and under overload 18% of the small increments behind them succeeded.
 
 **Cost.** Two of the largest rounds run at a time on a core.
 

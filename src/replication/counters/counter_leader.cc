@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
 #include "model/timestamp_floors.h"
+#include "runtime/process.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::replication {
@@ -21,12 +22,30 @@ constexpr Duration kMaxLogCommitDuration = 1s;
 // A lineage that started further in the future has a time from before a correction of the clocks.
 constexpr Duration kMaxLineageLead = 1s;
 
-// The admission permit of one request covers a round of this size.
-constexpr size_t kMaxUnreservedRoundBytes = 8_KiB;
-
 // Of one round: the counters that have a delta or stored cells.
 size_t get_max_counter_count() {
   return std::max<size_t>(get_memory_budget() / 16, 32_MiB) / CounterSet::kCounterBytes;
+}
+
+// Each of `partitions` has its size before it.
+Task<size_t> count_cells(Bytes partitions) {
+  size_t count = 0;
+  const auto add_cells = [&](CellCursor cells) {
+    for (Cell cell; cells.read_next(cell);) ++count;
+  };
+  for (ByteReader reader(partitions); !reader.is_at_end();) {
+    const PartitionView view = parse_partition(reader.read_sized_bytes());
+    add_cells(CellCursor(view.header.static_cells));
+    for (EntryCursor entry(view.entries); entry.is_valid(); entry.advance()) {
+      if (entry.is_row()) add_cells(entry.get_row().get_cells());
+      co_await yield_if_needed();
+    }
+  }
+  co_return count;
+}
+
+std::unexpected<Error> make_memory_error() {
+  return make_error(ErrorCode::overloaded, "other increments hold the memory for counters");
 }
 
 // Returns a level at which the read of a round finds every successful deletion. Those reach a
@@ -160,7 +179,8 @@ Task<> CounterLeader::run_rounds(Queues::iterator queue, Token token) {
 }
 
 Task<Result<>> CounterLeader::read_counters(const PartitionKey& key, const RequestOptions& options,
-                                            bool is_local, CounterSet& counters) {
+                                            bool is_local, CounterSet& counters,
+                                            ResultMemory::Reservation* memory) {
   const ByteBuffer ranges = co_await counters.encode_ranges();
   ReadCommand command{.key = key, .slice = {.ranges = ranges}, .now = options.creation_time};
   ByteBuffer unread_ranges;
@@ -173,6 +193,10 @@ Task<Result<>> CounterLeader::read_counters(const PartitionKey& key, const Reque
       const ReadRequest request{.command = command,
                                 .versions = {map->get_version(), options.schema_epoch}};
       CO_ASSIGN_OR_RETURN(result, co_await local_replica_.read_partition(request));
+    }
+    if (memory != nullptr &&
+        !memory->try_reserve(counters.estimate_memory(result.partition.size()))) {
+      co_return make_memory_error();
     }
     co_await counters.add_stored_data(std::move(result.partition));
     if (counters.get_counter_count() > get_max_counter_count()) {
@@ -191,51 +215,45 @@ Task<Result<>> CounterLeader::read_counters(const PartitionKey& key, const Reque
 
 // The local replica has the totals of `writer`, and the others may have deletions that it lacks.
 Task<Result<>> CounterLeader::read_all_versions(const PartitionKey& key, RequestOptions options,
-                                                CounterSet& counters, CounterWriter& writer) {
+                                                CounterSet& counters, CounterWriter& writer,
+                                                ResultMemory::Reservation& memory) {
   CO_ASSIGN_OR_RETURN(const auto map, find_replica_map(key));
   ReplicaPlan plan;
   CO_RETURN_IF_ERROR(planner_.plan_request(*map, key, options, Operation::write, plan));
   if (counters.is_empty()) co_return {};
   if (lineage_.id == 0) std::ignore = co_await cluster_.get_clock_gate().wait_for_verified_time();
-  CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/true, counters));
+  CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/true, counters, &memory));
   // If the store has discarded data during the read, this is a new incarnation, without shards.
   CO_ASSIGN_OR_RETURN(writer, get_writer(key.table_id));
   options.consistency = select_read_level(options.consistency);
   options.has_blocking_read_repair = false;
-  co_return co_await read_counters(key, options, /*is_local=*/false, counters);
-}
-
-Task<Result<Semaphore::Permit>> CounterLeader::reserve_round_memory(TableId table_id,
-                                                                    const CounterSet& counters,
-                                                                    const Batch& batch) {
-  const CounterSet::Size size = co_await counters.measure_deltas(batch.partitions);
-  if (size.cell_count > get_max_counter_count()) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         "the request changes {} counters of one partition, and the limit is {}; "
-                         "increment fewer rows at a time",
-                         size.cell_count, get_max_counter_count());
-  }
-  const TableSchema* const table = directory_.find_table(table_id);
-  const size_t column_count = table == nullptr ? 0 : table->columns.size();
-  const size_t bytes =
-      std::max<size_t>(size.row_count, 1) * column_count * CounterSet::kCounterBytes;
-  if (bytes <= kMaxUnreservedRoundBytes) co_return Semaphore::Permit();
-  // One slow round does not stop all others.
-  Semaphore::Permit permit = co_await round_memory_.acquire(
-      std::min(bytes, round_capacity_bytes_ / 2), batch.options.deadline);
-  if (permit) co_return permit;
-  co_return make_error(ErrorCode::overloaded,
-                       "an increment of {} rows found no memory before its timeout",
-                       size.row_count);
+  co_return co_await read_counters(key, options, /*is_local=*/false, counters, &memory);
 }
 
 Task<Result<>> CounterLeader::run_round(const PartitionId& partition_id, Token token,
                                         Batch& batch) {
+  ResultMemory::Reservation memory(round_memory_);
+  while (true) {
+    Result<> status = co_await try_round(partition_id, token, batch, memory);
+    if (!memory.has_failed()) [[likely]]
+      co_return status;
+    CO_RETURN_IF_ERROR(co_await memory.wait_for_memory(batch.options.deadline));
+  }
+}
+
+Task<Result<>> CounterLeader::try_round(const PartitionId& partition_id, Token token, Batch& batch,
+                                        ResultMemory::Reservation& memory) {
   const PartitionKey key{partition_id.first, token, partition_id.second};
+  const size_t cell_count = co_await count_cells(batch.partitions);
+  if (cell_count > get_max_counter_count()) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the request changes {} counters of one partition, and the limit is {}; "
+                         "increment fewer rows at a time",
+                         cell_count, get_max_counter_count());
+  }
+  if (!memory.try_reserve(cell_count * CounterSet::kCounterBytes)) co_return make_memory_error();
   // A failed round discards the shared row set, which may have deletions that were not applied.
   CounterSet counters(shared_row_sets_.take_row_set(partition_id));
-  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit,
-                      co_await reserve_round_memory(key.table_id, counters, batch));
   for (ByteReader reader(batch.partitions); !reader.is_at_end();) {
     co_await counters.add_deltas(reader.read_sized_bytes());
   }
@@ -247,7 +265,8 @@ Task<Result<>> CounterLeader::run_round(const PartitionId& partition_id, Token t
       get_timestamp_bounds(*table, key.token, options.creation_time);
   co_await counters.complete_row_sets(*table);
   CounterWriter writer;
-  if (Result<> status = co_await read_all_versions(key, options, counters, writer); !status) {
+  if (Result<> status = co_await read_all_versions(key, options, counters, writer, memory);
+      !status) {
     Error& error = status.error();
     if (error.code == ErrorCode::corruption || error.code == ErrorCode::io_error) {
       error = {ErrorCode::replica_failure, std::move(error.message), {.required = 1, .failed = 1}};
@@ -302,7 +321,7 @@ Task<> CounterLeader::run_fold(PartitionId partition, Token token, CounterSet co
 // The blocking read repair leaves the current shards of `writer` on all replicas.
 Task<Result<>> CounterLeader::fold_shards(PartitionKey key, CounterSet& counters,
                                           CounterWriter writer, RequestOptions options) {
-  CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/false, counters));
+  CO_RETURN_IF_ERROR(co_await read_counters(key, options, /*is_local=*/false, counters, nullptr));
   // A later incarnation may have chosen its generation before the repair.
   if (get_writer(key.table_id) != writer) co_return {};
   const ByteBuffer partition = co_await counters.encode_fold(writer);

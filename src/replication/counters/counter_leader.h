@@ -5,9 +5,9 @@
 
 #include "replication/counters/counter_set.h"
 #include "replication/read/read_coordinator.h"
+#include "replication/read/result_memory.h"
 #include "replication/write/write_coordinator.h"
 #include "runtime/position_file.h"
-#include "runtime/process.h"
 
 namespace widecore::replication {
 
@@ -57,15 +57,17 @@ class CounterLeader {
   // Runs rounds until `queue` is empty, and then erases it.
   Task<> run_rounds(Queues::iterator queue, Token token);
   Task<Result<>> run_round(const PartitionId& partition_id, Token token, Batch& batch);
-  // Waits for the memory of a round, whose rows may have stored cells in all columns.
-  Task<Result<Semaphore::Permit>> reserve_round_memory(TableId table_id, const CounterSet& counters,
-                                                       const Batch& batch);
+  // Fails without any effect if `memory` cannot grow.
+  Task<Result<>> try_round(const PartitionId& partition_id, Token token, Batch& batch,
+                           ResultMemory::Reservation& memory);
   // Adds the stored data to `counters`: that of this replica, or else that at the level of
-  // `options`.
+  // `options`. `memory` may be null.
   Task<Result<>> read_counters(const PartitionKey& key, const RequestOptions& options,
-                               bool is_local, CounterSet& counters);
+                               bool is_local, CounterSet& counters,
+                               ResultMemory::Reservation* memory);
   Task<Result<>> read_all_versions(const PartitionKey& key, RequestOptions options,
-                                   CounterSet& counters, CounterWriter& writer);
+                                   CounterSet& counters, CounterWriter& writer,
+                                   ResultMemory::Reservation& memory);
 
   bool can_start_fold(const ReplicaMap& replica_map, const PartitionKey& key);
   Task<> run_fold(PartitionId partition, Token token, CounterSet counters, CounterWriter writer,
@@ -83,8 +85,7 @@ class CounterLeader {
 
   Queues queues_;  // Of the partitions that have a round, with the batches that follow it.
   size_t queued_bytes_ = 0;
-  const size_t round_capacity_bytes_ = std::max<size_t>(get_memory_budget() / 32, 4_MiB);
-  Semaphore round_memory_{round_capacity_bytes_};
+  ResultMemory round_memory_;  // Not that of the reads, for which a round waits.
   std::set<PartitionId> folding_partitions_;
   SharedRowSetCache shared_row_sets_;
   const MonotonicTime start_time_ = get_monotonic_time();

@@ -181,28 +181,6 @@ class CounterSet::RowEncoder {
   std::deque<ByteBuffer> cell_bytes_;
 };
 
-Task<CounterSet::Size> CounterSet::measure_deltas(Bytes partitions) const {
-  Size size;
-  const auto count_cells = [&](CellCursor cells) {
-    for (Cell cell; cells.read_next(cell);) ++size.cell_count;
-  };
-  for (ByteReader reader(partitions); !reader.is_at_end();) {
-    const PartitionView view = parse_partition(reader.read_sized_bytes());
-    count_cells(CellCursor(view.header.static_cells));
-    for (EntryCursor entry(view.entries); entry.is_valid(); entry.advance()) {
-      if (!entry.is_row()) continue;
-      ++size.row_count;
-      count_cells(entry.get_row().get_cells());
-      co_await yield_if_needed();
-    }
-  }
-  if (!shared_row_set_) co_return size;
-  for (ByteReader reader(shared_row_set_->positions); !reader.is_at_end(); ++size.row_count) {
-    reader.read_sized_bytes();
-  }
-  co_return size;
-}
-
 Task<> CounterSet::add_deltas(Bytes partition) {
   const PartitionView view = parse_partition(partition);
   Deltas deltas;
@@ -313,6 +291,15 @@ Task<ByteBuffer> CounterSet::encode_ranges() const {
   }
   if (ranges.empty()) append_range(ranges, {kMinPosition, kMinPosition});
   co_return ranges;
+}
+
+size_t CounterSet::estimate_memory(size_t partition_bytes) const {
+  constexpr size_t kShardBytes = 50;
+  const size_t max_count = static_ids_.size() + rows_.size() * regular_ids_.size();
+  size_t stored_bytes = partition_bytes;
+  for (const ByteBuffer& partition : stored_partitions_) stored_bytes += partition.size();
+  return std::min(counters_.size() + partition_bytes / kShardBytes, max_count) * kCounterBytes +
+         stored_bytes / kShardBytes * (kShardBytes + sizeof(Cell));
 }
 
 Task<> CounterSet::add_stored_data(ByteBuffer partition) {

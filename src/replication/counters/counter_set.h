@@ -41,13 +41,6 @@ class CounterSet {
 
   // The estimated memory of each counter that has a delta or stored cells.
   static constexpr size_t kCounterBytes = 512;
-  struct Size {
-    size_t row_count = 0;  // Without the static row.
-    size_t cell_count = 0;
-  };
-  // Returns the size that the set would have with `partitions`, each of which has its size before
-  // it. A row counts once for each of them.
-  Task<Size> measure_deltas(Bytes partitions) const;
 
   // `partition` is one statement or batch. It has deltas, and possibly deletions.
   Task<> add_deltas(Bytes partition);
@@ -57,6 +50,8 @@ class CounterSet {
   bool is_empty() const { return counters_.empty(); }
   // Of those with a delta or stored cells. The others take no memory.
   size_t get_counter_count() const { return counters_.size(); }
+  // Returns the most that the set needs after add_stored_data() with `partition_bytes`.
+  size_t estimate_memory(size_t partition_bytes) const;
   // Returns the Slice::ranges of the counters' rows.
   Task<ByteBuffer> encode_ranges() const;
   // Adds the cells and tombstones that a read has returned, in any order and with any duplicates.

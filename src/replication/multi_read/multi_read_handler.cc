@@ -50,6 +50,11 @@ Task<> MultiReadHandler::serve_request(rpc::Responder responder, ByteBuffer payl
   KeyIndexes indexes(read.keys.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   co_await local_reader_.read_on_owning_cores(read, std::move(indexes));
+  size_t result_bytes = 0;
+  for (const KeyRead& key_read : read.keys) {
+    if (key_read.result && *key_read.result) result_bytes += (*key_read.result)->partition.size();
+  }
+  if (responder.refuse_if_congested(result_bytes)) co_return;
   responder.send_response([&](ByteBuffer& output) {
     serialize_into(output, local_replica_.is_behind());
     for (const KeyRead& key_read : read.keys) append_key_outcome(output, key_read);

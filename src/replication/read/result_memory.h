@@ -8,9 +8,9 @@
 
 namespace widecore::replication {
 
-// Bounds the large results that the reads of one core retain while they wait for other replicas.
-// Admission cannot, since it does not know their sizes, and may have run on another node.
-// Ownership: one core.
+// Bounds the large results that the reads, or the counter rounds, of one core retain while they
+// wait for other replicas. Admission cannot, since it does not know their sizes, and may have run
+// on another node. Ownership: one core.
 class ResultMemory {
  public:
   // The part of one read.
@@ -23,6 +23,7 @@ class ResultMemory {
     bool try_reserve(size_t bytes) {
       if (bytes <= covered_bytes_) [[likely]]
         return true;
+      if (permit_ && memory_.limit_size(bytes) <= covered_bytes_) return true;
       covered_bytes_ = bytes;
       permit_.release();
       permit_ = memory_.try_acquire(bytes);
@@ -31,18 +32,18 @@ class ResultMemory {
     }
     bool has_failed() const { return has_failed_; }
 
-    // Afterwards try_reserve() succeeds, so a read is repeated at most once.
+    // It reserves twice the size that has failed, since the answer of a second replica may follow.
     // Errors: overloaded: `deadline` has expired.
     Task<Result<>> wait_for_memory(MonotonicTime deadline) {
-      // The answer of a second replica may follow.
       permit_ = co_await memory_.units_.acquire(memory_.limit_size(2 * covered_bytes_), deadline);
       if (!permit_) {
-        co_return make_error(ErrorCode::overloaded,
-                             "a result of {} bytes found no memory before its timeout",
-                             covered_bytes_);
+        co_return make_error(
+            ErrorCode::overloaded,
+            "the request has read data that needs {} bytes, and found no memory before its timeout",
+            covered_bytes_);
       }
       has_failed_ = false;
-      covered_bytes_ = SIZE_MAX;
+      covered_bytes_ *= 2;
       co_return {};
     }
 

@@ -7,6 +7,8 @@ namespace widecore::replication {
 namespace {
 
 constexpr Duration kThirdReplicaTimeout = 2ms;
+// Each differing result exists as a message, decoded, as a copy, merged, and as a repair.
+constexpr size_t kMismatchCopyCount = 5;
 
 }  // namespace
 
@@ -96,8 +98,10 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, CacheSta
       metrics_.local_tracked_reads.increment();
       co_return std::move(*result);
     }
-    if (result == nullptr && !memory.try_reserve(round.get_result_bytes())) [[unlikely]]
+    if (result == nullptr && round.get_result_bytes() > ResultMemory::kMaxUnreservedBytes &&
+        !memory.try_reserve(kMismatchCopyCount * round.get_result_bytes())) [[unlikely]] {
       continue;
+    }
     metrics_.digest_reads.increment();
     // Every replica caches a hot partition, and many reads overlap each of its writes.
     if (result == nullptr && plan.is_tracked && hot_keys_.is_hot(key)) [[unlikely]] {

@@ -24,6 +24,7 @@ Task<> respond_to_scan(rpc::Responder responder, Task<Result<ScanResult>> scan) 
   if (response.size() > rpc::kMaxPayloadSize) [[unlikely]] {
     co_return responder.send_error(describe_oversized_scan(*page));
   }
+  if (responder.refuse_if_congested(response.size())) co_return;
   responder.send_response([&](ByteBuffer& output) { output.append(response); });
 }
 
@@ -96,6 +97,8 @@ void ReadHandler::send_result(const rpc::Responder& responder, const ReadRequest
       request.mode == ReadMode::tracked_data
           ? rule_.is_nothing_pending(request.command.key, request.coordinator)
           : !request.expected_digest || *request.expected_digest != compute_digest(result);
+  if (has_data && responder.refuse_if_congested(result.partition.size())) [[unlikely]]
+    return;
   responder.send_response([&](ByteBuffer& output) {
     if (has_data) serialize_into(output, result);
   });

@@ -50,6 +50,11 @@ bool is_lookup(const AdmissionQueue::Request& request) {
   return request.statement_kind == cql::StatementKind::lookup;
 }
 
+// A QUERY has no kind before its compilation.
+bool may_be_lookup(const AdmissionQueue::Request& request) {
+  return request.statement_kind ? is_lookup(request) : !request.frame_permit;
+}
+
 size_t get_queued_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + (request.frame_permit ? 0 : request.body.capacity());
 }
@@ -190,8 +195,10 @@ size_t AdmissionQueue::compute_miss_limit() const {
 }
 
 size_t AdmissionQueue::compute_lent_bytes(const Pool& pool) const {
-  if (&pool != &get_pool(RequestClass::ordinary) || pool.executing_count == 0) return 0;
-  return std::min(get_waiting_miss_count_() * pool.executing_bytes / pool.executing_count,
+  if (&pool != &get_pool(RequestClass::ordinary) || pool.lendable_count == 0) return 0;
+  // A query for several partitions may have several misses.
+  const size_t lender_count = std::min(get_waiting_miss_count_(), pool.lendable_count);
+  return std::min(lender_count * pool.lendable_bytes / pool.lendable_count,
                   kMaxLentPoolFactor * pool.max_executing_bytes);
 }
 
@@ -209,6 +216,7 @@ bool AdmissionQueue::try_grow_permit(Permit& permit, size_t bytes, bool may_over
     return false;
   }
   (permit.is_from_reserve ? pool.used_reserve_bytes : pool.executing_bytes) += added_bytes;
+  if (permit.is_lendable) pool.lendable_bytes += added_bytes;
   permit.flow->executing_bytes += added_bytes;
   permit.bytes = bytes;
   return true;
@@ -222,6 +230,10 @@ void AdmissionQueue::release_permit(Permit permit) {
   Pool& pool = *permit.flow->pool;
   (permit.is_from_reserve ? pool.used_reserve_bytes : pool.executing_bytes) -= permit.bytes;
   pool.executing_count -= !permit.is_from_reserve;
+  if (permit.is_lendable) {
+    pool.lendable_bytes -= permit.bytes;
+    --pool.lendable_count;
+  }
   permit.flow->executing_bytes -= permit.bytes;
   --permit.flow->executing_count;
   if (!pool.active_flows.empty()) work_available_.notify_all();
@@ -338,11 +350,16 @@ bool AdmissionQueue::serve_next_flow(Pool& pool) {
   }
   pool.executing_bytes += bytes;
   ++pool.executing_count;
+  const bool is_lendable = may_be_lookup(flow.requests.front());
+  if (is_lendable) {
+    pool.lendable_bytes += bytes;
+    ++pool.lendable_count;
+  }
   pool.next_reserve_time = get_cached_time() + kReserveInterval;
   if (++flow.admitted_count % kRequestsPerTurn == 0 || &pool != &get_pool(RequestClass::ordinary)) {
     flows.push_back(flows.pop_front());
   }
-  admit_first_request({bytes, &flow});
+  admit_first_request({.bytes = bytes, .flow = &flow, .is_lendable = is_lendable});
   // The request may have been enqueued again, in another pool.
   return has_active_flows();
 }

@@ -104,6 +104,7 @@ class AdmissionQueue {
     size_t bytes = 0;
     Flow* flow = nullptr;
     bool is_from_reserve = false;
+    bool is_lendable = false;  // See Pool::lendable_bytes.
   };
 
   explicit AdmissionQueue(Options options);
@@ -164,6 +165,9 @@ class AdmissionQueue {
     size_t max_executing_bytes = 0;
     size_t executing_bytes = 0;
     size_t executing_count = 0;  // Without the reserve, like `executing_bytes`.
+    // The part of both that belongs to requests which may be lookups.
+    size_t lendable_bytes = 0;
+    size_t lendable_count = 0;
     // While no request ends, flows that hold little memory are admitted from a separate reserve.
     size_t used_reserve_bytes = 0;
     MonotonicTime next_reserve_time;

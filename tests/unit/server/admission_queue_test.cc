@@ -21,6 +21,7 @@ class TestClient final : public AdmissionQueue::Client {
     for (int index = 0; index < count; ++index) {
       unfinished_.add_pending();
       auto request = std::make_unique<AdmissionQueue::Request>();
+      request->statement_kind = statement_kind;
       if (key != nullptr) request->body.assign("heavy");
       queue_.enqueue_request(*this, std::move(request));
     }
@@ -35,6 +36,9 @@ class TestClient final : public AdmissionQueue::Client {
   }
   Task<> wait_for_responses() { co_await unfinished_.wait(); }
 
+  std::optional<cql::StatementKind> statement_kind;
+  size_t request_bytes = kRequestBytes;
+  Duration service_time = kServiceTime;
   bool knows_heavy_key = true;
   bool is_closed_loop = false;  // Each response causes another request.
   int executed_count = 0;
@@ -51,7 +55,7 @@ class TestClient final : public AdmissionQueue::Client {
     return RequestClass::ordinary;
   }
   size_t prepare_request(const AdmissionQueue::Request& /*request*/) override {
-    return kRequestBytes;
+    return request_bytes;
   }
   void execute_request(std::unique_ptr<AdmissionQueue::Request> request,
                        AdmissionQueue::Permit permit) override {
@@ -61,7 +65,7 @@ class TestClient final : public AdmissionQueue::Client {
     spawn(finish_request(permit));
   }
   Task<> finish_request(AdmissionQueue::Permit permit) {
-    co_await sleep_for(kServiceTime);
+    co_await sleep_for(service_time);
     queue_.release_permit(permit);
     co_await deliver_response();
   }
@@ -103,6 +107,26 @@ TEST(AdmissionQueueTest, ShedsTheExcessWithAShortQueueAndStopsAfterTheOverload) 
     client.send_requests(1000);
     co_await client.wait_for_responses();
     EXPECT_EQ(client.overloaded_count, 0);
+  });
+}
+
+TEST(AdmissionQueueTest, WaitingMissesLendOnlyTheirOwnMemory) {
+  run_in_simulation([]() -> Task<> {
+    constexpr int kMissCount = 50;
+    AdmissionQueue& queue = create_queue();
+    queue.set_waiting_miss_function([] { return kMissCount; });
+    TestClient reader(queue);
+    TestClient writer(queue);
+    reader.statement_kind = cql::StatementKind::lookup;
+    writer.statement_kind = cql::StatementKind::without_rows;
+    reader.service_time = writer.service_time = 1s;
+    writer.request_bytes = 25 * kRequestBytes;
+    reader.send_requests(kMissCount);
+    co_await sleep_for(10ms);
+    writer.send_requests(20);
+    co_await sleep_for(10ms);
+    EXPECT_EQ(writer.executed_count, 4);
+    co_await writer.wait_for_responses();
   });
 }
 
