@@ -54,6 +54,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Idempotent assignment of a list](design/list-paths.md)
 - [Logged batches](design/logged-batches.md)
 - [Making memory_per_core a limit](design/memory-limit.md)
+- [The allocations that clients and peers control](design/controlled-allocations.md)
 - [Pacing merges by the flush rate](design/merge-pacing.md)
 - [The fence against outdated metadata, and truthful errors](design/metadata-fence.md)
 - [The metadata log](design/metadata-log.md)
