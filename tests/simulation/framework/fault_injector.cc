@@ -281,7 +281,14 @@ void FaultInjector::block_links(const std::vector<Link>& links) {
 }
 
 void FaultInjector::pause_node(SimulatedMachine& machine) {
-  machine.pause_process();
+  const uint32_t core_count = machine.get_options().core_count;
+  if (core_count > 1 && random_.draw_bool(0.5)) {
+    const auto core = static_cast<CoreId>(random_.draw_below(core_count));
+    log_info("pausing only core {} of {}", core, machine.get_name());
+    machine.pause_core(core);
+  } else {
+    machine.pause_process();
+  }
   schedule_recovery([&machine] { machine.resume_process(); });
 }
 

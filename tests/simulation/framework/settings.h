@@ -14,7 +14,7 @@ enum class FaultKind : uint8_t {
   power_loss,
   cluster_power_loss,
   drain,
-  pause,
+  pause,  // Of the process, or of one of its cores.
   isolation,
   partition,
   one_way_partition,
