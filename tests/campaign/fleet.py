@@ -1,6 +1,7 @@
 """One-core node processes in three racks, with a record of the faults that were injected."""
 
 import bisect
+import itertools
 import json
 import math
 import os
@@ -9,18 +10,21 @@ import signal
 import subprocess
 import time
 import urllib.request
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
-from faults.injection import block_links, list_links_between, run_tool
+from faults.injection import block_links, filter_packets, list_links_between, run_tool
 from harness.cluster import BINARY, HTTP_OPENER, HTTP_PORT, Node, wait_until
 
 RACKS = ("rack1", "rack2", "rack3")
-# The fleet runs in a private network namespace, so these addresses are free.
-ADDRESS_PREFIX = "127.64.0."
+# The racks of the second datacenter, which is optional.
+REMOTE_RACKS = ("rack4", "rack5", "rack6")
+# One of this many initial members has a filesystem of its own, if the fleet has any.
+FILESYSTEM_INTERVAL = 4
 RECOVERY_TIMEOUT_S = 120
 DEFAULT_SETTINGS = {
     "cores": 1,
@@ -28,6 +32,23 @@ DEFAULT_SETTINGS = {
     "idle_poll_us": 0,
     "stall_threshold_us": 0,
 }
+
+
+def get_datacenter(rack: str) -> str:
+    return "datacenter2" if rack in REMOTE_RACKS else "datacenter1"
+
+
+def get_address_prefix(rack: str) -> str:
+    """The fleet runs in a private network namespace, so these addresses are free."""
+    return f"127.64.{rack.removeprefix('rack')}."
+
+
+def list_serving_addresses(status: Mapping[str, Any]) -> set[str]:
+    return {
+        entry["address"]
+        for entry in status.get("nodes", [])
+        if entry["is_serving"] and not entry.get("is_suspended")
+    }
 
 
 @dataclass
@@ -46,12 +67,44 @@ class Member:
     process: subprocess.Popen[bytes] | None = None
     # Each lasts from the injection of a fault until the node serves again.
     outages: list[Interval] = field(default_factory=list)
+    has_failed_disk: bool = False
     # The ends of the topology changes that add and remove the node.
     join_time: float = math.inf
     removal_time: float = math.inf
 
     def __repr__(self) -> str:
         return f"node {self.node.number}"
+
+    @property
+    def datacenter(self) -> str:
+        return get_datacenter(self.rack)
+
+    @property
+    def disk_image(self) -> Path:
+        """Exists only if the data directory is a filesystem of its own."""
+        return self.node.directory / "data.image"
+
+    def format_disk(self) -> None:
+        self.node.data_directory.mkdir(exist_ok=True)
+        self.disk_image.touch()
+        run_tool("mkfs.ext4", "-q", "-m", "0", self.disk_image, "1G")
+        run_tool("mount", "-o", "loop", self.disk_image, self.node.data_directory)
+
+    def remount_disk(self) -> None:
+        run_tool("umount", self.node.data_directory)
+        run_tool("mount", "-o", "loop", self.disk_image, self.node.data_directory)
+
+    def delete_disk(self) -> None:
+        if self.node.data_directory.is_mount():
+            run_tool("umount", "--lazy", self.node.data_directory)
+        self.disk_image.unlink(missing_ok=True)
+        shutil.rmtree(self.node.data_directory, ignore_errors=True)
+
+    def erase_disk(self) -> None:
+        has_filesystem = self.disk_image.exists()
+        self.delete_disk()
+        if has_filesystem:
+            self.format_disk()
 
     def is_in_outage(self) -> bool:
         return bool(self.outages) and self.outages[-1].end == math.inf
@@ -79,9 +132,10 @@ class Ring:
     """Places one replica in each rack, as NetworkTopologyStrategy does."""
 
     def __init__(self, members: Iterable[Member]) -> None:
-        self._owners: dict[str, dict[int, Member]] = {rack: {} for rack in RACKS}
+        self._owners: dict[str, dict[int, Member]] = {}
         for member in members:
-            self._owners[member.rack].update(dict.fromkeys(member.tokens, member))
+            for token in member.tokens:
+                self._owners.setdefault(member.rack, {})[token] = member
         self._tokens = {rack: sorted(owners) for rack, owners in self._owners.items()}
 
     def find_replicas(self, token: int) -> set[Member]:
@@ -103,7 +157,10 @@ class Fleet:
         self.members: list[Member] = []
         self.former_members: list[Member] = []
         self._settings = {**DEFAULT_SETTINGS, **settings}
-        self._address_count = 0
+        # The times at which each pair of racks had no link.
+        self.link_outages: dict[frozenset[str], list[Interval]] = defaultdict(list)
+        self._address_counts: Counter[str] = Counter()
+        self._filter_numbers = itertools.count()
         self._network_faults: dict[Member, ExitStack] = {}
 
     def list_running(self) -> list[Member]:
@@ -115,18 +172,25 @@ class Fleet:
     def list_rack(self, rack: str) -> list[Member]:
         return [member for member in self.list_running() if member.rack == rack]
 
+    def list_datacenters(self) -> list[str]:
+        return sorted({member.datacenter for member in self.members})
+
     def declare_member(self, rack: str) -> Member:
         number = len(self.members) + len(self.former_members) + 1
-        node = Node(number, self._allocate_address(), self.directory / f"node{number}")
+        node = Node(number, self._allocate_address(rack), self.directory / f"node{number}")
         node.directory.mkdir()
         (node.directory / "run").symlink_to(self.directory / "run" / str(number))
         (node.directory / "run").readlink().mkdir()
         self.members.append(Member(node, rack))
         return self.members[-1]
 
-    def form_cluster(self, node_count: int) -> None:
+    def form_cluster(self, node_count: int, remote_count: int, has_filesystems: bool) -> None:
+        """`remote_count` of the `node_count` members are in the second datacenter."""
         for index in range(node_count):
-            self.declare_member(RACKS[index % len(RACKS)])
+            racks = RACKS if index < node_count - remote_count else REMOTE_RACKS
+            member = self.declare_member(racks[index % len(racks)])
+            if has_filesystems and index % FILESYSTEM_INTERVAL == 0:
+                member.format_disk()
         for member in self.members:
             self.start_process(member)
         self.wait_until_recovered()
@@ -140,6 +204,7 @@ class Fleet:
             "listen_address": member.node.address,
             "data_directory": member.node.data_directory,
             "runtime_directory": (member.node.directory / "run").readlink(),
+            "datacenter": member.datacenter,
             "rack": member.rack,
             "seeds": ",".join(seed.node.address for seed in seeds or self.members[:3]),
             "cpus": cpus[(os.getpid() + member.node.number) % len(cpus)],
@@ -172,6 +237,18 @@ class Fleet:
                 block_links(links, f"node{member.node.number}")
             )
 
+    @contextmanager
+    def disconnect_racks(self, first: Sequence[str], second: Sequence[str]) -> Iterator[None]:
+        """Drops the packets between each rack of `first` and each rack of `second`."""
+        interval, rules = Interval(time.monotonic()), ""
+        for pair in itertools.product(first, second):
+            self.link_outages[frozenset(pair)].append(interval)
+            for source, destination in itertools.permutations(map(get_address_prefix, pair)):
+                rules += f"ip saddr {source}0/24 ip daddr {destination}0/24 drop\n"
+        with filter_packets(rules, f"racks{next(self._filter_numbers)}"):
+            yield
+        interval.end = time.monotonic()
+
     def reconnect_member(self, member: Member) -> None:
         self._network_faults.pop(member, ExitStack()).close()
 
@@ -186,7 +263,7 @@ class Fleet:
 
     def change_address(self, member: Member) -> None:
         self.reconnect_member(member)
-        member.node = replace(member.node, address=self._allocate_address())
+        member.node = replace(member.node, address=self._allocate_address(member.rack))
 
     def retire_member(self, member: Member) -> None:
         """Call when the cluster has removed `member`, whose process has stopped."""
@@ -194,7 +271,7 @@ class Fleet:
         self.reconnect_member(member)
         self.members.remove(member)
         self.former_members.append(member)
-        shutil.rmtree(member.node.data_directory)
+        member.delete_disk()
 
     def find_recovery_obstacle(self) -> str | None:
         """Ends the outages of the members that serve again. Returns what has not recovered yet."""
@@ -203,11 +280,7 @@ class Fleet:
             assert member.process and member.process.poll() is None, f"{member} has exited"
         observer = (self.list_healthy() or running)[0]
         status = observer.try_command("status") or {}
-        serving_addresses = {
-            entry["address"]
-            for entry in status.get("nodes", [])
-            if entry["is_serving"] and not entry.get("is_suspended")
-        }
+        serving_addresses = list_serving_addresses(status)
         obstacle = None
         for member in running:
             if member.node.address not in serving_addresses:
@@ -218,10 +291,24 @@ class Fleet:
                 member.outages[-1].end = time.monotonic()
         return obstacle or status["topology_change"] or None
 
+    def end_outage_if_ready(self, member: Member) -> None:
+        """Asks a member of the same rack, which no fault of a link separates from `member`."""
+        if not member.is_in_outage() or not member.process or member.has_failed_disk:
+            return
+        observers = [each for each in self.list_rack(member.rack) if not each.is_in_outage()]
+        status = (observers[0].try_command("status") if observers else None) or {}
+        if (
+            member.node.address in list_serving_addresses(status)
+            and member.try_command("check-ready") is not None
+        ):
+            member.outages[-1].end = time.monotonic()
+
     def wait_until_recovered(self) -> None:
         deadline = time.monotonic() + RECOVERY_TIMEOUT_S
         while obstacle := self.find_recovery_obstacle():
-            assert time.monotonic() < deadline, f"after {RECOVERY_TIMEOUT_S} s: {obstacle}"
+            if time.monotonic() > deadline:
+                self._save_statuses()
+                raise TimeoutError(f"after {RECOVERY_TIMEOUT_S} s: {obstacle}")
             time.sleep(0.3)
         for member in self.members:
             member.join_time = min(member.join_time, time.monotonic())
@@ -242,21 +329,32 @@ class Fleet:
                 member.process.kill()
                 member.process.wait()
             self.reconnect_member(member)
-            shutil.rmtree(member.node.data_directory, ignore_errors=True)
+            member.delete_disk()
 
-    def _allocate_address(self) -> str:
-        self._address_count += 1
-        return f"{ADDRESS_PREFIX}{self._address_count}"
+    def _save_statuses(self) -> None:
+        for member in self.list_running():
+            status = json.dumps(member.try_command("status"), indent=1)
+            (member.node.directory / "status.json").write_text(status)
+
+    def _allocate_address(self, rack: str) -> str:
+        self._address_counts[rack] += 1
+        return f"{get_address_prefix(rack)}{self._address_counts[rack]}"
 
 
 @contextmanager
-def run_fleet(directory: Path, node_count: int, settings: Mapping[str, object]) -> Iterator[Fleet]:
+def run_fleet(
+    directory: Path,
+    node_count: int,
+    settings: Mapping[str, object],
+    remote_count: int = 0,
+    has_filesystems: bool = False,
+) -> Iterator[Fleet]:
     """The process must have entered private namespaces."""
     (directory / "run").mkdir(parents=True)
     run_tool("mount", "-t", "tmpfs", "tmpfs", directory / "run")
     fleet = Fleet(directory, settings)
     try:
-        fleet.form_cluster(node_count)
+        fleet.form_cluster(node_count, remote_count, has_filesystems)
         yield fleet
     finally:
         fleet.delete_members()

@@ -1,14 +1,15 @@
 """Runs events in sequence, and checks the requests of each."""
 
 import random
+import re
 import time
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 
-from campaign.events import Events
-from campaign.load import PROPAGATION_DELAY_S, Load
-from faults.checker import find_violations
-from faults.history import Operation
+from campaign.events import Events, print_step
+from campaign.load import PROPAGATION_DELAY_S, Failure, Load
+from campaign.requests import ALIAS
+from campaign.scheduling import SchedulingMonitor
+from faults.checker import Promise, find_violations
 
 SAMPLED_USER_COUNT = 200
 # A machine is dead during every second period of this many events.
@@ -24,39 +25,61 @@ def draw_events(events: Events, count: int, seed: int) -> Iterator[Callable[[], 
         yield generator.choice(events.list_events())
 
 
-def describe_failures(failures: list[Operation]) -> Iterator[str]:
-    for (kind, level, error), count in Counter(
-        (each.kind, each.level, each.error) for each in failures
-    ).most_common(5):
-        first = next(each for each in failures if each.error == error)
+def describe_failures(failures: list[Failure], monitor: SchedulingMonitor) -> Iterator[str]:
+    groups: dict[tuple[str, str, str], list[Failure]] = {}
+    for failure in failures:
+        error = re.sub(r"[\d.]{7,}", "N", failure.operation.error)
+        groups.setdefault((failure.request_kind, failure.operation.level, error), []).append(
+            failure
+        )
+    for (kind, level, _), group in groups.items():
+        first = group[0].operation
         wall_time = time.time() - time.monotonic() + first.start
+        duration_s = max(each.operation.end for each in group) - first.start
+        wait_fraction = monitor.get_max_wait_fraction(first.start, first.end)
         yield (
-            f"{count} x {kind} at {level}, first through {first.host} at "
+            f"{len(group)} x {kind} at {level} within {duration_s:.1f} s, "
+            f"first through {group[0].coordinator} at "
             f"{time.strftime('%T', time.gmtime(wall_time))}.{int(wall_time % 1 * 1000):03} "
-            f"for {first.end - first.start:.2f} s: {error}"
+            f"for {first.end - first.start:.2f} s, with a CPU wait of {wait_fraction:.0%}: "
+            f"{first.error}"
         )
 
 
 def run_events(events: Events, load: Load, schedule: Iterable[Callable[[], None]]) -> list[str]:
-    """Prints a line for each event. Returns the unexpected failures."""
+    """Prints a line for each event. Returns the unexpected failures, and a missing recovery."""
     problems = []
-    for event in schedule:
-        name = event.__name__ + (f" beside {events.dead_member}" if events.dead_member else "")
-        print(time.strftime("%T", time.gmtime()), name, end=": ", flush=True)
-        event()
-        end_time = time.monotonic()
-        events.wait_until_stable()
-        print(f"stable after {time.monotonic() - end_time:.1f} s", flush=True)
-        time.sleep(PROPAGATION_DELAY_S)
-        load.read_users(SAMPLED_USER_COUNT)
-        for description in describe_failures(load.take_unexpected_failures()):
+
+    def check_requests(name: str, max_user_count: int | None) -> None:
+        load.read_users(max_user_count)
+        for description in describe_failures(load.take_unexpected_failures(), monitor):
             print(f"    {description}", flush=True)
             problems.append(f"{name}: {description}")
-    load.read_users()
-    problems += describe_failures(load.take_unexpected_failures())
+
+    with SchedulingMonitor(events.fleet) as monitor:
+        for event in schedule:
+            name = event.__name__ + (f" beside {events.dead_member}" if events.dead_member else "")
+            print_step(name)
+            try:
+                event()
+                end_time = time.monotonic()
+                events.wait_until_stable()
+            except TimeoutError as error:
+                print_step(f"  no recovery {error}")
+                problems.append(f"{name}: no recovery {error}")
+                break
+            print_step(f"  stable after {time.monotonic() - end_time:.1f} s")
+            time.sleep(PROPAGATION_DELAY_S)
+            check_requests(name, SAMPLED_USER_COUNT)
+        check_requests("the final reads", None)
     return problems
 
 
 def list_wrong_answers(load: Load) -> list[str]:
     """The load must have stopped, so that the history has all of its writes."""
-    return [str(violation) for violation in find_violations(load.history)]
+    return load.counters.list_violations() + [
+        str(violation)
+        for violation in find_violations(load.history)
+        # A failed write through the alias may be in only one table, so a switch can hide it.
+        if (violation.operation.table, violation.promise) != (ALIAS, Promise.MONOTONIC_READS)
+    ]

@@ -4,12 +4,12 @@ import io
 import os
 import struct
 import time
+from collections.abc import Callable
 from pathlib import Path
 
-from faults.history import FEATURE_COUNT, Kind, Operation, Outcome, Row
+from faults.history import FEATURE_COUNT, TABLE, Kind, Operation, Outcome, Row
 from harness.frames import Frame, Opcode, RawConnection, encode_string, make_query_frame
 
-TABLE = "faults.features"
 OUTCOMES_BY_ERROR_CODE = {
     0x1000: Outcome.REFUSED,  # Unavailable
     0x1001: Outcome.REFUSED,  # Overloaded
@@ -22,6 +22,8 @@ OUTCOMES_BY_ERROR_CODE = {
 }
 WRITE_TIMEOUT_CODE = 0x1100
 GLOBAL_TABLE_FLAG, MORE_PAGES_FLAG = 0x01, 0x02
+
+Exchange = Callable[[RawConnection, Operation], tuple[Outcome, str]]
 
 
 def classify_response(response: Frame) -> tuple[Outcome, str]:
@@ -58,7 +60,7 @@ def create_table(host: str, replication_factor: int) -> None:
 
 
 def format_statement(operation: Operation) -> str:
-    first, last = operation.first_feature, operation.last_feature
+    table, first, last = operation.table, operation.first_feature, operation.last_feature
     condition = f"user = {operation.user}"
     if first == last:
         condition += f" AND feature = {first}"
@@ -67,37 +69,40 @@ def format_statement(operation: Operation) -> str:
     using = f"USING TIMESTAMP {operation.timestamp}"
     if operation.kind == Kind.PUT:
         values = f"{operation.user}, {first}, '{operation.value}'"
-        return f"INSERT INTO {TABLE} (user, feature, value) VALUES ({values}) {using}"
+        return f"INSERT INTO {table} (user, feature, value) VALUES ({values}) {using}"
     if operation.kind == Kind.DELETE:
-        return f"DELETE FROM {TABLE} {using} WHERE {condition}"
+        return f"DELETE FROM {table} {using} WHERE {condition}"
     columns = "feature, value, writetime(value)"
-    return f"SELECT {columns} FROM {TABLE} WHERE {condition} LIMIT {operation.limit}"
+    return f"SELECT {columns} FROM {table} WHERE {condition} LIMIT {operation.limit}"
 
 
-def decode_page(response: Frame) -> tuple[list[Row], bytes]:
-    """Returns the rows, and the paging state, which is empty on the last page."""
+def decode_cells(response: Frame, expected_column_count: int) -> tuple[list[list[bytes]], bytes]:
+    """Returns the cells of each row, and the paging state, which is empty on the last page."""
     body = io.BytesIO(response.body)
 
     def read_sized(length_size: int) -> bytes:
         return body.read(max(0, int.from_bytes(body.read(length_size), signed=True)))
 
     kind, flags, column_count = struct.unpack(">iii", body.read(12))
-    assert (kind, flags & ~MORE_PAGES_FLAG, column_count) == (2, GLOBAL_TABLE_FLAG, 3), response
+    assert (kind, flags & ~MORE_PAGES_FLAG) == (2, GLOBAL_TABLE_FLAG), response
+    assert column_count == expected_column_count, response
     paging_state = read_sized(4) if flags & MORE_PAGES_FLAG else b""
     read_sized(2)  # Keyspace.
     read_sized(2)  # Table.
     for _ in range(column_count):
         read_sized(2)  # Name.
         body.read(2)  # Type.
-    rows = [
-        Row(
-            int.from_bytes(read_sized(4)),
-            read_sized(4).decode(errors="replace"),
-            int.from_bytes(read_sized(4)),
-        )
-        for _ in range(int.from_bytes(body.read(4)))
-    ]
-    return rows, paging_state
+    row_count = int.from_bytes(body.read(4))
+    return [[read_sized(4) for _ in range(column_count)] for _ in range(row_count)], paging_state
+
+
+def decode_row(feature: bytes, value: bytes, timestamp: bytes) -> Row:
+    return Row(int.from_bytes(feature), value.decode(errors="replace"), int.from_bytes(timestamp))
+
+
+def decode_page(response: Frame) -> tuple[list[Row], bytes]:
+    rows, paging_state = decode_cells(response, 3)
+    return [decode_row(*cells) for cells in rows], paging_state
 
 
 def exchange_pages(connection: RawConnection, operation: Operation) -> tuple[Outcome, str]:
@@ -130,7 +135,7 @@ class NodeClient:
         self._timeout_s = timeout_s
         self._connection: RawConnection | None = None
 
-    def execute_operation(self, operation: Operation) -> None:
+    def execute_operation(self, operation: Operation, exchange: Exchange = exchange_pages) -> None:
         """Fills in the host, the times and the reply of `operation`."""
         operation.host = self.host
         operation.outcome = Outcome.REFUSED
@@ -140,7 +145,7 @@ class NodeClient:
                 self._connection = RawConnection(self.host, timeout_s=self._timeout_s)
                 complete_handshake(self._connection)
             operation.outcome = Outcome.UNKNOWN
-            operation.outcome, operation.error = exchange_pages(self._connection, operation)
+            operation.outcome, operation.error = exchange(self._connection, operation)
         except OSError as error:
             operation.error = repr(error)
             self.close()

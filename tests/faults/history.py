@@ -8,6 +8,7 @@ from pathlib import Path
 
 # The rows of a user are its features 0 to FEATURE_COUNT - 1.
 FEATURE_COUNT = 6
+TABLE = "faults.features"
 
 
 class Kind(StrEnum):
@@ -58,12 +59,14 @@ class Operation:
     outcome: Outcome = Outcome.OK
     error: str = ""
     rows: list[Row] = field(default_factory=list)
+    table: str = TABLE
 
     def is_write(self) -> bool:
         return self.kind in (Kind.PUT, Kind.DELETE)
 
     def has_quorum_result(self) -> bool:
-        return self.outcome == Outcome.OK and self.level in ("QUORUM", "ALL")
+        """A history with LOCAL_QUORUM must send all operations of a user to one datacenter."""
+        return self.outcome == Outcome.OK and self.level in ("QUORUM", "LOCAL_QUORUM", "ALL")
 
 
 def append_history(path: Path, operations: Iterable[Operation]) -> None:

@@ -81,7 +81,13 @@ def block_links(
     pairs = ", ".join(
         {f"{source.address} . {destination.address}" for source, destination in links}
     )
-    rules = f"ip saddr . ip daddr {{ {pairs} }} drop\n" if pairs else ""
+    with filter_packets(f"ip saddr . ip daddr {{ {pairs} }} drop\n" if pairs else "", table_name):
+        yield
+
+
+@contextmanager
+def filter_packets(rules: str, table_name: str) -> Iterator[None]:
+    """`rules` are lines of an nft input chain."""
     chain = f"chain input {{ type filter hook input priority 0;\n{rules}}}"
     run_tool("nft", "-f", "-", input_text=f"table ip {table_name} {{\n{chain}\n}}\n")
     try:

@@ -9,7 +9,7 @@ from campaign.runner import list_wrong_answers, run_events
 
 
 def test_no_request_with_a_healthy_quorum_fails(private_namespaces: None, tmp_path: Path) -> None:
-    with run_fleet(tmp_path, 9, {}) as fleet, Load(fleet, rate=200) as load:
+    with run_fleet(tmp_path, 9, {}) as fleet, Load(fleet, rate=200, weights={"table": 1}) as load:
         events = Events(fleet, load, seed=1)
         schedule = [
             events.kill_machine,

@@ -6,8 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from faults.client import TABLE
-from faults.history import Kind
+from faults.history import TABLE, Kind
 from faults.injection import (
     IS_IN_USER_NAMESPACE,
     block_links,

@@ -29,11 +29,14 @@ class OperationSource:
         self._new_users: list[int] = []
         self._used_timestamps: dict[int, object] = {}
 
+    def generate_user(self, generator: random.Random) -> int:
+        return int(RECURRING_USER_COUNT ** generator.random())
+
     def generate_operation(self, generator: random.Random, value_size: int) -> Operation:
         operation = Operation(
             kind=generator.choices([Kind.READ, Kind.PUT, Kind.DELETE], [55, 38, 7])[0],
             level=generator.choices(["QUORUM", "ONE", "ALL"], [80, 17, 3])[0],
-            user=int(RECURRING_USER_COUNT ** generator.random()),
+            user=self.generate_user(generator),
         )
         if operation.kind == Kind.PUT or generator.random() < 0.5:
             first = generator.randrange(FEATURE_COUNT)
