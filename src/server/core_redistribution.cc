@@ -236,6 +236,10 @@ class GenerationImporter {
 
   // Stores are imported together as far as half of the free space allows.
   Task<Result<>> import_stores() {
+    for (const uint64_t size_bytes : co_await run_on_all_cores(
+             [&] { return stores_[get_core_id()]->get_statistics().sstable_bytes; })) {
+      is_resumed_ |= size_bytes != 0;
+    }
     CO_ASSIGN_OR_RETURN(auto sizes, co_await measure_stores(generation_, core_count_));
     while (!sizes.empty()) {
       log_info("moving data from {} cores to {}: {} stores are left", core_count_, stores_.size(),
@@ -302,10 +306,11 @@ class GenerationImporter {
         const auto [first_core, last_core] = find_new_cores(old_core);
         if (get_core_id() != first_core + pass || get_core_id() > last_core) continue;
         const std::string directory = get_store_directory(generation_, old_core);
-        const storage::OriginConverter convert_origin = co_await load_origin_converter(directory);
-        CO_ASSIGN_OR_RETURN(const std::vector<storage::LostSpan> lost_spans,
-                            co_await storage::import_retired_store(
-                                directory, *stores_[get_core_id()], convert_origin));
+        const storage::ImportOptions options{co_await load_origin_converter(directory),
+                                             is_resumed_};
+        CO_ASSIGN_OR_RETURN(
+            const std::vector<storage::LostSpan> lost_spans,
+            co_await storage::import_retired_store(directory, *stores_[get_core_id()], options));
         for (const storage::LostSpan& lost : lost_spans) {
           losses.push_back({old_core, lost.table_id, lost.span, true});
         }
@@ -334,6 +339,7 @@ class GenerationImporter {
   const std::span<storage::Store* const> stores_;
   LayoutChange& change_;
   RetiredGeneration unlisted_generation_;
+  bool is_resumed_ = false;
 };
 
 // Returns nothing if the generation has been imported, and only partly removed.

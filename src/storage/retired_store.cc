@@ -1,5 +1,6 @@
 #include "storage/retired_store.h"
 
+#include "runtime/cross_core.h"
 #include "storage/flusher.h"
 #include "storage/lsm/lsm_tree.h"
 #include "storage/lsm/span_export.h"
@@ -7,6 +8,24 @@
 
 namespace widecore::storage {
 namespace {
+
+// For each core: the files of a batch, that of a merge step, and the partly merged ones.
+constexpr uint64_t kMinFreeFileCount = 10;
+
+// A merge skips the files that no other run overlaps, so repeating it costs little. Its errors are
+// ignored, because the import may still fit.
+Task<> merge_duplicates_if_space_is_low(Store& store) {
+  LsmTree& tree = store.get_tree();
+  const Result<DiskSpace> space = co_await get_disk_space(store.get_directory());
+  // Some filesystems report no size.
+  if (!space || space->total_bytes == 0 ||
+      space->available_bytes >=
+          kMinFreeFileCount * get_core_count() * tree.get_target_file_size()) {
+    co_return;
+  }
+  std::ignore = co_await tree.compact_all();
+  co_await tree.remove_free_files();
+}
 
 // The SSTables of a retired store, without compaction.
 class RetiredTables {
@@ -25,7 +44,8 @@ class RetiredTables {
     co_return deserialize<Checkpoint>(versions_.get_checkpoint());
   }
 
-  Task<Result<std::vector<LostSpan>>> copy_tables(Store& store) {
+  Task<Result<std::vector<LostSpan>>> copy_tables(Store& store, bool is_resumed) {
+    is_resumed_ = is_resumed;
     // Without its compression, the copy might not fit the disk.
     for (const auto& [table_id, format] : context_.stored_formats) {
       store.get_tree().get_context().record_stored_format(table_id, format);
@@ -57,11 +77,12 @@ class RetiredTables {
   }
 
   // Advances the start of `span` with each batch.
-  static Task<Result<>> copy_span(TableId table_id, const TableVersion& version, TokenSpan& span,
-                                  Store& store) {
+  Task<Result<>> copy_span(TableId table_id, const TableVersion& version, TokenSpan& span,
+                           Store& store) const {
     SpanExport span_export(store.get_tree(), version, span,
                            [&store](Token token) { return store.owns_token(token); });
     while (true) {
+      if (is_resumed_) co_await merge_duplicates_if_space_is_low(store);
       CO_ASSIGN_OR_RETURN(std::optional<FileBatch> batch, co_await span_export.prepare_batch());
       if (!batch) co_return {};
       const Token last_token = batch->span.last;
@@ -75,6 +96,7 @@ class RetiredTables {
   const std::string directory_;
   SSTableContext context_{directory_, 0};
   VersionSet versions_{context_, directory_, /*is_retired=*/true};
+  bool is_resumed_ = false;
 };
 
 // Returns the last sequence.
@@ -125,10 +147,11 @@ Task<Result<RetiredLogBounds>> inspect_retired_store(std::string directory,
 
 // Flushed records are not copied, because a tombstone that covered one may have been purged.
 Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, Store& store,
-                                                         OriginConverter convert_origin) {
+                                                         ImportOptions options) {
   RetiredTables tables(directory);
   CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint, co_await tables.open_tables());
-  CO_ASSIGN_OR_RETURN(std::vector<LostSpan> lost_spans, co_await tables.copy_tables(store));
+  CO_ASSIGN_OR_RETURN(std::vector<LostSpan> lost_spans,
+                      co_await tables.copy_tables(store, options.is_resumed));
   Result<> outcome;
   const auto copy_batch = [&](const LogBatch& batch) -> Task<> {
     LogRecordCursor cursor(batch);
@@ -136,7 +159,7 @@ Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, 
       if (record.sequence > checkpoint.flushed_sequence &&
           store.owns_token(record.mutation.key.token)) {
         const ByteBuffer origin =
-            convert_origin ? convert_origin(record) : ByteBuffer(record.origin);
+            options.convert_origin ? options.convert_origin(record) : ByteBuffer(record.origin);
         record.origin = origin;
         outcome = co_await copy_record(record, store);
       }

@@ -21,12 +21,18 @@ Task<Result<RetiredLogBounds>> inspect_retired_store(std::string directory,
 // Returns the origin of a record's copy, which must not be longer than its own.
 using OriginConverter = std::function<ByteBuffer(const LogRecord&)>;
 
+struct ImportOptions {
+  OriginConverter convert_origin;
+  // The store may have a partial copy from an interrupted import, with which a merge frees space.
+  bool is_resumed = false;
+};
+
 // Durably copies the data whose tokens `store` owns into it. Unflushed records are logged again,
 // unless they exceed Store::get_max_record_size() and therefore become SSTables.
 // Repeating it changes no result. Returns the spans that are incomplete because of corruption.
 // Call inspect_retired_store() first. Errors: disk_full, io_error, unsupported_version.
 Task<Result<std::vector<LostSpan>>> import_retired_store(std::string directory, Store& store,
-                                                         OriginConverter convert_origin = {});
+                                                         ImportOptions options = {});
 
 // Logs the flushed records from `first_sequence` on again in `store`, if it owns their tokens and
 // `should_copy` accepts them. That must refuse any record whose covering tombstone may be purged.

@@ -7,7 +7,12 @@ No data is lost; the operator must add space.
 
 **Cause.** Progress is recorded for whole stores, so `import_retired_store` copies a store again beside its partial copy.
 
-**Open.** An attempt saved the last copied table and token beside the new SSTables, unless either store had lost data.
+**A first attempt** saved the last copied table and token beside the new SSTables, unless either store had lost data.
 It passed one run of the reproduction, but was not tested enough to be included.
 
-**Test.** `InterruptedImportTest.KnownIssueNeedsSpaceForASecondCopy`, an expected failure.
+**Fix.** An import into stores that have data merges their runs whenever fewer than ten SSTables for each core would fit.
+That removes the duplicates, and needs no record of the progress that could be wrong.
+
+**Cost.** With little space, a resumed move is slower by those merges.
+
+**Test.** `InterruptedImportTest.NeedsNoSpaceForASecondCopy`.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "storage/retired_store.h"
 #include "support/foreground_reads.h"
 #include "support/freed_bytes.h"
@@ -87,19 +85,20 @@ class InterruptedImportTest : public StoreFixture {
     ASSERT_OK(reopen_store());
   }
   Result<std::vector<LostSpan>> finish_import() {
-    return run_task([&] { return import_retired_store("/data", *store_); });
+    return run_task([&] { return import_retired_store("/data", *store_, {.is_resumed = true}); });
   }
 
   SimulatedDisk& disk_ = machine_.get_disk();
 };
 
-TEST_F(InterruptedImportTest, KnownIssueNeedsSpaceForASecondCopy) {
+TEST_F(InterruptedImportTest, NeedsNoSpaceForASecondCopy) {
   disk_.get_options().capacity_bytes = disk_.get_used_bytes() + kDataBytes * 5 / 4;
   for (int count = 0; count < 2; ++count)
     ASSERT_NO_FATAL_FAILURE(interrupt_import(kDataBytes * 2 / 5));
-  const auto result = finish_import();
-  const bool is_disk_full = !result && result.error().code == ErrorCode::disk_full;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_disk_full), "is_disk_full");
+  ASSERT_OK(finish_import());
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(count_rows(make_key(std::to_string(index), TableId(1 + index % 3))), 1) << index;
+  }
 }
 
 TEST_F(RunWritingTest, FlushWritesTheFilesOfManyTablesConcurrently) {
