@@ -41,6 +41,13 @@ The device then completes 54,000 reads/s instead of 61,000, and the merges get t
 periods with 56 and 47%. A fixed depth of 2 halved the median latency, but the disk served 56,000 reads/s, and as many reads were late.
 
 **Limits of the evidence.** The run with those figures had 14% of steal time, and 73% late reads at first. On average only 0.1 of its 24 cores slept, so the reported halt of two thirds was not reproduced on it.
-The fix was not timed on a quiet machine, and neither was a control of 24 x 1.
+Two alternating pairs then ran on a quiet machine, with 3 nodes x 8 cores at 4,000 operations/s per core. The target is still missed, and no control with nodes of one core ran.
+
+| Build | Late reads in seconds 0-2, 2-5, 5-10 and 10-20 | Refused requests |
+|---|---|---|
+| 0.4.0 | 100%, 99.7%, 98.1%, 68.6% | 340,391 |
+| 0.4.0, with 12% of steal time | 99.8%, 72.1%, 51.7%, 40.7% | Not recorded |
+| `02287748` | 67.3%, 51.9%, 34.0%, 31.6% | 128,958 |
+| `02287748` | 69.4%, 53.9%, 38.5%, 33.4% | 184,464 |
 
 **Tests.** `ManyCoreDiskTest.*`.
