@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "simulation/fixtures/purge_fixture.h"
@@ -83,6 +85,20 @@ TEST_F(DeadDataTest, DropsARecentlyExpiredValueOnlyAfterARound) {
   compact_node(1);
   EXPECT_THAT(read_from_disk(1), Not(HasSubstr("secret")));
   expect_no_repairs();
+}
+
+// The key of an expired row is purged only after a round.
+TEST_F(DeadDataTest, KnownIssueFullReplicaThatMissedAWriteStopsRounds) {
+  SimulatedDisk& disk = cluster.get_machine(2).get_disk();
+  disk.get_options().capacity_bytes = disk.get_used_bytes() + 1_MiB;
+  simulation.run_for(2s);
+  ASSERT_OK(execute_query(0, "INSERT INTO t (k, c) VALUES ('a', 1) USING TTL 5"));
+  advance_clocks(1h);
+  const bool is_round_complete = run_round("a").has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_round_complete), "is_round_complete");
+  disk.get_options().capacity_bytes = 1_GiB;
+  simulation.run_for(30s);
+  EXPECT_OK(run_round("a"));
 }
 
 TEST_F(DeadDataTest, DropsExpiredValuesWithoutACommand) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/replication/replica_cluster.h"
 
@@ -78,6 +79,27 @@ TEST_P(FullDiskReadTest, RepairUsesTheReserveIfEachReplicaLacksAnotherRow) {
                                            ConsistencyLevel::one));
     }
   }
+}
+
+TEST(FullDiskReserveTest, KnownIssueRepairsUseUpTheReserve) {
+  constexpr uint32_t kNodeCount = 3;
+  constexpr int kKeyCount = 100;
+  ReplicaCluster cluster(std::vector(kNodeCount, NodeLayout{1}), {.replication_factor = kNodeCount},
+                         1, {.uses_tracked_reads = false});
+  const std::string value(16_KiB, 'v');
+  for (int key = 0; key < kKeyCount; ++key) {
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      cluster.write_to_store(node, std::to_string(key), make_row_write(1, node, 10, value));
+    }
+  }
+  // Another process takes the space of the recycled files too.
+  for (int round = 0; round < 3; ++round) fill_disks(cluster, kNodeCount);
+  int failure_count = 0;
+  for (int key = 0; key < kKeyCount; ++key) {
+    failure_count += !cluster.read_rows(0, std::to_string(key), ConsistencyLevel::quorum);
+  }
+  EXPECT_LT(failure_count, kKeyCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(Factors, FullDiskReadTest, testing::Values(3, 5));
