@@ -33,6 +33,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [No snapshot beside logged batches passed `check-restore`](backup/batch-file-dates-snapshot-at-zero.md)
 - [A restore wrote a saved batch apart from its partition](backup/batch-restored-apart-from-partition.md)
 - [A backup had a batch without the writes that preceded it](backup/batch-without-earlier-writes.md)
+- [Logged batches with short timeouts kept a backup from ending](backup/batches-keep-backup-from-ending.md)
 - [check-restore reported partial tables as complete](backup/check-restore-completeness.md)
 - [A column that was added during a backup was lost](backup/column-added-during-backup.md)
 - [Concurrent commands ruined a complete backup](backup/concurrent-creates.md)
@@ -60,6 +61,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A backup omitted the columns of a row above 127 MiB](backup/oversized-row.md)
 - [A restore claimed partitions that it had not written](backup/oversized-value-ends-restore.md)
 - [Backups and snapshots had parts of logged batches](backup/partial-logged-batches.md)
+- [Paused batches delayed and shed lookups](backup/paused-batches-delay-lookups.md)
 - [A complete restore returned deleted data after a purge between its snapshots](backup/purge-between-snapshots.md)
 - [A disk loss prevented the resumption of a restore](backup/rebuild-prevents-resumption.md)
 - [`check-restore` overlooked a refresh between two snapshots](backup/refresh-between-snapshots.md)

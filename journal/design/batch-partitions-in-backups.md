@@ -43,7 +43,7 @@ client's batch failed with `Overloaded`. Each read now starts on its owning core
 
 ## Costs and limits
 
-- A batch waits for at most half of its timeout. If no round fits into that, the backup fails. While a backlog is read, closed-loop clients get one batch for each window.
+- A batch waits for at most half of its timeout. If no round fits into that, the backup [refuses batches](../bugs/backup/batches-keep-backup-from-ending.md) for a round. While a backlog is read, closed-loop clients get one batch for each window.
 - One node reads all those partitions. If the cluster's batches outpace it, they are throttled until it has caught up.
 - Each node's snapshot has all partitions that any batch has written since its oldest hold, and an incremental one does not compare them with its base.
 - A large partition that batches keep changing is saved about three times. A row above 127 MiB in it now fails a snapshot too.

@@ -26,6 +26,10 @@ constexpr Duration kShortRoundDuration = 200ms;
 constexpr Duration kMinPauseWindow = 500ms;
 constexpr Duration kMaxPauseWindow = 4s;
 constexpr int kMaxStalledRoundCount = 16;
+// After this many stalled rounds, two have had the longest window. A few rounds that fit into it
+// then refuse the batches that cannot wait.
+constexpr int kStrictPauseStalledRoundCount = 8;
+constexpr int kMaxStrictRoundCount = 3;
 
 struct PartitionId {
   TableId table_id;
@@ -63,6 +67,7 @@ class BatchPartitionSaver {
     CO_RETURN_IF_ERROR(co_await scan_new_batches());
     std::optional<Duration> pause_window;
     int stalled_round_count = 0;
+    int strict_round_count = 0;
     for (Duration previous_duration = Duration::max();;) {
       if (!has_conflict_) CO_RETURN_IF_ERROR(co_await scanner_.scan_late_batches());
       if (!has_conflict_) co_return Result<>();
@@ -73,8 +78,13 @@ class BatchPartitionSaver {
                              stalled_round_count);
       }
       const MonotonicTime start_time = get_monotonic_time();
+      const bool is_strict = stalled_round_count >= kStrictPauseStalledRoundCount &&
+                             strict_round_count < kMaxStrictRoundCount &&
+                             previous_duration < kMaxPauseWindow;
+      if (is_strict) ++strict_round_count;
       scanner_.begin_round();
-      CO_RETURN_IF_ERROR(co_await (pause_window ? run_paused_round(*pause_window) : run_round()));
+      CO_RETURN_IF_ERROR(
+          co_await (pause_window ? run_paused_round(*pause_window, is_strict) : run_round()));
       const Duration duration = get_monotonic_time() - start_time;
       const bool is_stalled = duration > std::exchange(previous_duration, duration) / 4 * 3;
       if (!pause_window) {
@@ -94,7 +104,7 @@ class BatchPartitionSaver {
     co_return co_await scan_new_batches();
   }
 
-  Task<Result<>> run_paused_round(Duration window) {
+  Task<Result<>> run_paused_round(Duration window, bool is_strict) {
     const MonotonicTime start_time = get_monotonic_time();
     const auto read_and_scan = [&]() -> Task<Result<>> {
       CO_RETURN_IF_ERROR(co_await scan_new_batches());
@@ -108,9 +118,10 @@ class BatchPartitionSaver {
       co_return co_await scan_new_batches();
     };
     const Result<> status =
-        co_await run_with_paused_batches(context_, keyspaces_, window, read_and_scan());
-    log_info("a backup has delayed logged batches for {} ms, each by at most {} ms",
-             (get_monotonic_time() - start_time) / 1ms, window / 1ms);
+        co_await run_with_paused_batches(context_, keyspaces_, window, read_and_scan(), is_strict);
+    log_info("a backup has delayed logged batches for {} ms, each by at most {} ms{}",
+             (get_monotonic_time() - start_time) / 1ms, window / 1ms,
+             is_strict ? ", and has refused those that could not wait" : "");
     const Result<> large_status = co_await wait_for_large_partitions();
     co_return status ? large_status : status;
   }

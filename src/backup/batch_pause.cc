@@ -21,7 +21,8 @@ struct BatchPauseRequest {
   // If not empty, the receiver only passes the request to these nodes, with this timeout.
   std::vector<NodeId> relay_targets{};
   uint32_t relay_timeout_ms = 0;
-  WIDECORE_FIELDS(pause_id, keyspaces, duration_ms, relay_targets, relay_timeout_ms)
+  bool is_strict = false;
+  WIDECORE_FIELDS(pause_id, keyspaces, duration_ms, relay_targets, relay_timeout_ms, is_strict)
 };
 
 // Returns whether each of `nodes` has answered.
@@ -52,7 +53,9 @@ Task<Result<std::monostate>> handle_request(BackupContext& context, BatchPauseRe
     if (request.duration_ms == 0) co_return gate.resume_batches(request.pause_id);
     co_await gate.pause_batches(request.pause_id,
                                 {request.keyspaces.begin(), request.keyspaces.end()},
-                                request.duration_ms * 1ms);
+                                request.duration_ms * 1ms,
+                                request.is_strict ? cql::BatchGate::PauseMode::strict
+                                                  : cql::BatchGate::PauseMode::advisory);
   });
   co_return std::monostate();
 }
@@ -92,11 +95,14 @@ void connect_batch_gates(BackupContext& context, std::vector<cql::BatchGate*> ga
 }
 
 Task<Result<>> run_with_paused_batches(BackupContext& context, std::set<std::string> keyspaces,
-                                       Duration window, Task<Result<>> work) {
-  const BatchPauseRequest request{get_random()(), std::move(keyspaces),
-                                  static_cast<uint32_t>(window / 1ms)};
+                                       Duration window, Task<Result<>> work, bool is_strict) {
+  BatchPauseRequest request{.pause_id = get_random()(),
+                            .keyspaces = std::move(keyspaces),
+                            .duration_ms = static_cast<uint32_t>(window / 1ms),
+                            .is_strict = is_strict};
   const auto pause_batches = [&] { return send_to_all_nodes(context, request, window / 4); };
   co_await pause_batches();
+  request.is_strict = false;
   Result<> status = co_await run_with_keep_alive(std::move(work), window, pause_batches);
   co_await send_to_all_nodes(context, {request.pause_id}, window / 4);
   co_return status;

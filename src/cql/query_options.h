@@ -27,6 +27,8 @@ struct QueryOptions {
   size_t max_unpaged_result_bytes = 32_MiB;
   // The total size of the mutations of one statement or batch.
   size_t max_write_bytes = 16_MiB;
+  // Beyond this memory, the logged batches that wait for a backup leave the class of lookups.
+  size_t max_paused_batch_bytes = 16_MiB;
   // One prepared statement may use an eighth of it.
   size_t statement_cache_bytes = 16_MiB;
   // Without it, the system tables of connections and stored data are empty.

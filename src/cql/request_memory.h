@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/bytes.h"
@@ -21,6 +22,8 @@ class RequestMemory {
    public:
     // Returns false, without waiting, unless the permit covers `bytes` afterwards.
     virtual bool try_grow_permit(size_t bytes) = 0;
+    // Whether the request has the class of lookups, and could return to the queue.
+    virtual bool can_leave_ordinary_class() const = 0;
 
    protected:
     ~Source() = default;
@@ -42,7 +45,15 @@ class RequestMemory {
     return reserve_bytes(argument_bytes_ + kResultCopyCount * result_bytes);
   }
 
-  // 0 unless a reservation has failed.
+  // For an execution that would hold its memory during a long wait. If this returns true, the
+  // execution must fail without any effect, and is repeated in another class.
+  bool try_leave_ordinary_class() {
+    if (source_ == nullptr || !source_->can_leave_ordinary_class()) return false;
+    required_bytes_ = std::max<size_t>(argument_bytes_, 1);
+    return true;
+  }
+
+  // 0 unless the execution must be repeated.
   size_t get_required_bytes() const { return required_bytes_; }
 
  private:

@@ -229,17 +229,18 @@ void create_client_services(Node& node) {
   CoreServices& services = node.get_services();
   const Configuration& configuration = node.get_configuration();
   cluster::ClusterService& cluster = *services.cluster;
+  const size_t request_memory_bytes = get_memory_share(kRequestMemoryFraction);
   services.query_processor = std::make_unique<cql::QueryProcessor>(
       cluster, *services.coordinator,
       cql::QueryOptions{.read_timeout = configuration.read_timeout_ms,
                         .write_timeout = configuration.write_timeout_ms,
                         .purge_margin = configuration.purge_margin_s,
                         .write_batching_interval = configuration.write_batching_interval_us,
+                        .max_paused_batch_bytes = request_memory_bytes / 2,
                         .statement_cache_bytes = get_memory_share(kStatementCacheMemoryFraction),
                         .inspector = create_node_inspector(node)});
   services.table_metrics = std::make_unique<TableMetrics>(cluster, *services.store);
   spawn(SchedulingClass::system, log_hot_keys(services));
-  const size_t request_memory_bytes = get_memory_share(kRequestMemoryFraction);
   services.cql_server = std::make_unique<CqlServer>(
       *services.query_processor, cluster, services.coordinator->get_hot_key_monitor(),
       CqlServerOptions{

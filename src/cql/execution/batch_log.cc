@@ -30,6 +30,8 @@ constexpr std::string_view kTableDefinition =
     "(bucket tinyint, time bigint, nonce bigint, mutations blob, PRIMARY KEY (bucket, time, "
     "nonce)) "
     "WITH gc_grace_seconds = 0";
+// What admission reserves for a request besides its body, which may have a blob as text.
+constexpr size_t kRequestOverheadBytes = 8_KiB;
 // For a statement that waits for all buckets.
 constexpr size_t kConcurrentBucketCount = 32;
 // A replay is background work, so it has only as many concurrent writes as it takes to finish its
@@ -73,7 +75,8 @@ BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& c
     : cluster_(cluster),
       coordinator_(coordinator),
       write_timeout_(options.write_timeout),
-      purge_margin_(options.purge_margin) {}
+      purge_margin_(options.purge_margin),
+      gate_(options.max_paused_batch_bytes) {}
 
 void BatchLog::start_replay(convergence::PurgeService& purge,
                             DroppedTableCheck check_dropped_table) {
@@ -170,15 +173,17 @@ Task<Result<>> BatchLog::confirm_schema(const TableSchema& table,
 }
 
 Task<Result<BatchLog::Record>> BatchLog::store_batch(std::span<const TableMutation> mutations,
-                                                     replication::RequestOptions options) {
-  MonotonicTime pause_end_time = MonotonicTime::min();
-  for (const TableMutation& item : mutations) {
-    pause_end_time = std::max(pause_end_time, gate_.get_pause_end_time(item.table->keyspace));
-  }
-  if (const MonotonicTime now = get_monotonic_time(); pause_end_time > now) {
-    // The batch keeps half of its time, so the pause does not fail it.
-    co_await gate_.wait_for_resumption(
-        std::min(pause_end_time, now + (options.deadline - now) / 2));
+                                                     replication::RequestOptions options,
+                                                     RequestMemory* memory) {
+  if (gate_.has_pauses()) [[unlikely]] {
+    std::set<std::string_view> keyspaces;
+    size_t batch_bytes = kRequestOverheadBytes;
+    for (const TableMutation& item : mutations) {
+      keyspaces.insert(item.table->keyspace);
+      batch_bytes += 2 * (item.mutation.key.bytes.size() + item.mutation.partition.size());
+    }
+    CO_RETURN_IF_ERROR(co_await gate_.wait_for_resumption(std::move(keyspaces), batch_bytes,
+                                                          options.deadline, memory));
   }
   const BatchGate::Admission admission(gate_);
   // The time of a fast clock would let a replay pass the cutoff of a deletion that followed it.

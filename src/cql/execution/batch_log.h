@@ -76,9 +76,10 @@ class BatchLog {
   // On success, all of `mutations` will be applied, whatever happens to this node. After an error
   // all or none will, and none after `unavailable` or `invalid_argument`.
   // Errors: those of Coordinator::read() and write(), and of the metadata log for a keyspace's
-  // first batch.
+  // first batch. Those of BatchGate::wait_for_resumption(), which gets `memory`.
   Task<Result<Record>> store_batch(std::span<const TableMutation> mutations,
-                                   replication::RequestOptions options);
+                                   replication::RequestOptions options,
+                                   RequestMemory* memory = nullptr);
   // Call once all mutations are acknowledged. A failure only causes a needless replay.
   Task<Result<>> delete_record(Record record);
   // Applies and deletes the batches that are stored now, also those whose replay is not due yet.

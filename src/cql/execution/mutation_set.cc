@@ -110,6 +110,7 @@ bool has_written_columns(const TableSchema& table, Bytes partition) {
 MutationSet::MutationSet(ExecutionServices& services, ValueArena& arena, Response& response)
     : services_(services),
       arena_(arena),
+      memory_(response.memory),
       trace_(response.trace),
       operation_(response.error_context.operation),
       applied_tables_(response.applied_tables) {
@@ -394,8 +395,10 @@ Task<Result<>> MutationSet::write_mutation(const TableMutation& pending,
 
 Task<Result<>> MutationSet::write_logged_batch() {
   replication::RequestOptions options = options_;
-  CO_ASSIGN_OR_RETURN(BatchLog::Record record,
-                      co_await services_.batch_log.store_batch(mutations_, options));
+  CO_ASSIGN_OR_RETURN(
+      BatchLog::Record record,
+      co_await services_.batch_log.store_batch(
+          mutations_, options, outcome_ == WriteOutcome::not_applied ? &memory_ : nullptr));
   if (aliases_ != nullptr) {
     // The attempt that succeeds deletes the records of all attempts.
     aliases_->stored_rows.insert(aliases_->stored_rows.end(), record.begin(), record.end());

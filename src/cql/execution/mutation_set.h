@@ -84,6 +84,7 @@ class MutationSet {
 
   ExecutionServices& services_;
   ValueArena& arena_;
+  RequestMemory& memory_;
   replication::RequestTrace& trace_;
   protocol::OperationKind& operation_;
   std::vector<Uuid>& applied_tables_;

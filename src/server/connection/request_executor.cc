@@ -310,6 +310,12 @@ bool RequestState::try_grow_permit(size_t bytes) {
       permit, request_bytes + bytes, bytes <= kMaxOverdraftFactor * request_bytes);
 }
 
+bool RequestState::can_leave_ordinary_class() const {
+  return request->request_class == RequestClass::ordinary && request->required_memory_bytes == 0 &&
+         (request->body.size() <= FrameReceiver::kMaxSmallBodySize ||
+          executor->services_.admission.can_requeue_large_request());
+}
+
 // Only a replica or a plan refuses a read as stale, and both lead to continue_request().
 void RequestState::finish_request(const Result<>& result) {
   --executor->unfinished_read_count_;

@@ -63,6 +63,7 @@ struct RequestState final : cql::RequestListener, cql::RequestMemory::Source {
   void finish_request(const Result<>& result) override;
   void continue_request(Task<Result<>> remainder) override;
   bool try_grow_permit(size_t bytes) override;
+  bool can_leave_ordinary_class() const override;
 
   RequestExecutor* executor = nullptr;
   std::unique_ptr<AdmissionQueue::Request> request;

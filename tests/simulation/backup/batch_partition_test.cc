@@ -1,6 +1,5 @@
 // The partitions that logged batches write during a backup are saved in states that have existed.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "backup/batch_pause.h"
 #include "backup/held_batch_scanner.h"
@@ -84,6 +83,17 @@ class BatchPartitionTest : public ClusterBackupTest {
     }
     wait_for_batches(5 * kClientCount);
     max_latency_ = {};
+  }
+  void start_pause(Duration duration, Duration window, bool is_strict) {
+    cluster_.get_machine(1).spawn_task([this, duration, window, is_strict]() -> Task<> {
+      const auto wait_for_end = [&]() -> Task<Result<>> {
+        co_await sleep_for(duration);
+        co_return Result<>();
+      };
+      EXPECT_OK(co_await backup::run_with_paused_batches(
+          cluster_.get_node(1).get_backup_context(), {"ks"}, window, wait_for_end(), is_strict));
+    });
+    simulation_.run_for(100ms);
   }
   void wait_for_batches(int count) {
     const int total = batch_count_ + count;
@@ -203,14 +213,68 @@ TEST_F(BatchPartitionTest, PauseThatExceedsTheTimeoutFailsNoBatch) {
   EXPECT_GT(max_latency_, 900ms);
 }
 
-// It fails once the bug is fixed. See docs/known-issues.md.
-TEST_F(BatchPartitionTest, KnownIssueBatchesWithShortTimeoutsFailABackup) {
+TEST_F(BatchPartitionTest, BackupEndsBesideBatchesWithShortTimeouts) {
   enlarge_partitions();
   start_load();
   batch_options_ = "USING TIMEOUT 10ms";
   const std::string error = get_command_error(1, "backup-create", add_location());
   stop_load_and_truncate();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "faster than this node could read them");
+  ASSERT_EQ(error, "");
+  ASSERT_OK(run_command(0, "backup-restore", add_location()));
+  for (int client = 0; client < kClientCount; ++client) {
+    const int logged = select_number("a", "logged", client % kKeyCount, client);
+    EXPECT_GT(logged, 0);
+    EXPECT_EQ(select_number("b", "logged", client / kKeyCount, client), logged);
+    // A refused batch is not applied.
+    EXPECT_GE(select_number("a", "plain", client % kKeyCount, client), logged);
+  }
+}
+
+TEST_F(BatchPartitionTest, StrictPauseRefusesBatchesOnlyInItsFirstWindow) {
+  const auto send_batch = [&](int key) {
+    return send_query(
+        fmt::format("BEGIN BATCH UPDATE ks.a SET logged = 1 WHERE k = {0} AND c = 0; "
+                    "UPDATE ks.b SET logged = 1 WHERE k = {0} AND c = 0; APPLY BATCH",
+                    key));
+  };
+  start_pause(10s, 4s, /*is_strict=*/true);
+  const Result<ByteBuffer> refusal = send_batch(1);
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("was not applied"));
+  simulation_.run_for(4s);
+  EXPECT_OK(send_batch(2));
+  simulation_.run_for(20s);
+  EXPECT_THAT(select_rows("SELECT JSON k FROM ks.a"), ElementsAre("{\"k\": 2}"));
+}
+
+TEST_F(BatchPartitionTest, PausedBatchesLeaveMemoryForOtherRequests) {
+  constexpr int kBatchCount = 1000;
+  constexpr int kWriteCount = 100;
+  const auto format_batch = [](int key) {
+    return fmt::format(
+        "BEGIN BATCH UPDATE ks.a SET logged = 1 WHERE k = {0} AND c = 0; UPDATE ks.b "
+        "SET logged = 1 WHERE k = {0} AND c = 0; APPLY BATCH",
+        key);
+  };
+  ASSERT_OK(send_query(format_batch(0)));
+  start_pause(800ms, 800ms, /*is_strict=*/false);
+  int finished_count = 0;
+  const auto start_query = [&](std::string text) {
+    cluster_.get_client_machine().spawn_task([&, text]() -> Task<> {
+      co_await send_client_query(0, text);
+      ++finished_count;
+    });
+  };
+  for (int key = 0; key < kBatchCount; ++key) start_query(format_batch(key));
+  simulation_.run_for(300ms);
+  for (int key = 0; key < kWriteCount; ++key) {
+    start_query(fmt::format("UPDATE ks.b SET plain = 1 WHERE k = {} AND c = 0", key));
+  }
+  simulation_.run_for(300ms);
+  EXPECT_EQ(finished_count, kWriteCount);
+  EXPECT_LT(max_latency_, 20ms);
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return finished_count == kBatchCount + kWriteCount; }, 1min));
 }
 
 TEST_F(BatchPartitionTest, BackupUnderLoadEndsBesideASlowClock) {

@@ -156,6 +156,28 @@ TEST_F(DroppedTableBatchTest, UndoneDropOfAKeyspaceHasTheBatchesOfASurvivingOne)
   undo_beside_batches("DROP KEYSPACE ks");
 }
 
+// The replicas confirm the schema of the batches before the drop, and get their records after it.
+TEST_F(DroppedTableBatchTest, RecordThatFollowsTheDropLeavesNoPartialBatch) {
+  other_table_ = "ks.b";
+  ASSERT_OK(send_query(make_batch()));
+  const std::string name = get_snapshot_name();
+  const auto delay_links = [&](Duration delay) {
+    for (size_t node = 0; node < 4; ++node) {
+      simulation_.set_link_delay(cluster_.get_machine(4), cluster_.get_machine(node), delay);
+    }
+  };
+  delay_links(300ms);
+  for (int index = 0; index < kClientCount; ++index) {
+    cluster_.get_client_machine().spawn_task([this]() -> Task<> { co_await send_batch(4); });
+  }
+  simulation_.run_for(350ms);
+  ASSERT_OK(send_query("DROP TABLE ks.a"));
+  simulation_.run_for(2s);
+  delay_links(0ms);
+  restore_table(name);
+  expect_whole_batches();
+}
+
 TEST_F(DroppedTableBatchTest, UndoneDropHasTheBatchOfADeadCoordinator) {
   const std::string name = get_snapshot_name();
   ASSERT_NO_FATAL_FAILURE(interrupt_batch());
