@@ -234,11 +234,12 @@ Result<std::optional<Timestamp>> WriteSet::apply_using_clause(const UsingPlan& u
 Result<> WriteSet::check_time_precision() const {
   const Duration imprecision = (time_.latest - time_.earliest) * 1us;
   if (imprecision <= WriteTimeEstimator::kTolerance ||
-      imprecision <= timeout_.value_or(default_timeout_)) [[likely]] {
+      (imprecision <= timeout_.value_or(default_timeout_) && !time_.is_probably_delayed))
+      [[likely]] {
     return {};
   }
   return make_error(ErrorCode::overloaded,
-                    "the write may have waited {} ms at this paused node, longer than its timeout, "
+                    "the write may have waited {} ms for this paused or busy node, "
                     "so its timestamp or expiry time is unknown; it was not applied",
                     imprecision / 1ms);
 }

@@ -10,7 +10,8 @@ constexpr int64_t kToleranceMicroseconds = to_microseconds(WriteTimeEstimator::k
 constexpr int64_t kMaxMeasurementErrorMicroseconds = kToleranceMicroseconds / 2;
 
 // Corrects `time` for a write that may have been sent at any time from `min_send_time` on. A client
-// timestamp need not come from an accurate clock, so only that of a synchronized client is trusted.
+// timestamp need not come from an accurate clock, and even a synchronized client may backdate one.
+// So it never lowers `time.latest`.
 WriteTime apply_client_timestamp(WriteTime time, int64_t min_send_time, Timestamp timestamp,
                                  const ClientClock& client) {
   // A request may be sent a little before a pause, and arrive in it.
@@ -24,7 +25,8 @@ WriteTime apply_client_timestamp(WriteTime time, int64_t min_send_time, Timestam
     time.earliest = std::min(is_current ? time.latest : time.earliest, timestamp);
     return time;
   }
-  time.earliest = time.latest = std::min(timestamp + client.lag_microseconds, time.latest);
+  time.earliest = std::min(timestamp + client.lag_microseconds, time.latest);
+  time.is_probably_delayed = time.latest - time.earliest > kToleranceMicroseconds;
   return time;
 }
 

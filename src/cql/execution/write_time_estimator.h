@@ -14,6 +14,8 @@ struct WriteTime {
   int64_t latest = 0;    // A TTL counts from this.
   // Orders list elements, and is the timestamp of a request without a client timestamp.
   Timestamp assigned_timestamp = kMissingTimestamp;
+  // The client timestamp shows a delay above the tolerance, unless the client has backdated it.
+  bool is_probably_delayed = false;
 };
 
 // Timestamps writes by arrival. With the time of its execution, a write that has waited, such as

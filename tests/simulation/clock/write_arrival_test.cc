@@ -171,14 +171,16 @@ constexpr WaitLocation kLocations[] = {WaitLocation::admission_queue, WaitLocati
 INSTANTIATE_TEST_SUITE_P(Locations, BlockedWriteTest, testing::ValuesIn(kLocations));
 INSTANTIATE_TEST_SUITE_P(Locations, BlockedWritePurgeTest, testing::ValuesIn(kLocations));
 
-TEST_F(WriteArrivalTest, SynchronizedClientDatesAWriteThatAFullWindowDelayed) {
+TEST_F(WriteArrivalTest, ExpiringWriteThatAFullWindowDelayedIsRefused) {
   send_insert("before", 0, 0s);
   ASSERT_OK(receive_write_result());
   block_connection(WaitLocation::client);
   send_insert("a", 100, 0s);
+  send_insert("permanent", 0, 0s);
   simulation.run_for(20s);
+  EXPECT_EQ(get_error_code(receive_write_result()), ErrorCode::overloaded);
   ASSERT_OK(receive_write_result());
-  EXPECT_NEAR(select_ttl("a"), 80, 1);
+  EXPECT_THAT(select_values("a"), IsEmpty());
 }
 
 // The long statement is compiled on the auxiliary thread, so the short one is executed first.
@@ -248,7 +250,7 @@ TEST_F(WriteArrivalTest, WriteThatWaitedInAPauseCountsItsTtlFromItsArrival) {
   EXPECT_NEAR(select_ttl("a"), 78, 1);
 }
 
-TEST_F(WriteArrivalTest, SynchronizedClientDatesEachWriteOfAPause) {
+TEST_F(WriteArrivalTest, OnlyTheLastExpiringWriteOfAPauseHasAKnownArrivalTime) {
   send_insert("before", 0, 0s);
   ASSERT_OK(receive_write_result());
   pause_coordinator();
@@ -259,8 +261,27 @@ TEST_F(WriteArrivalTest, SynchronizedClientDatesEachWriteOfAPause) {
   simulation.run_for(10s);
   resume_coordinator();
   simulation.run_for(2s);
-  EXPECT_NEAR(select_ttl("a"), 78, 1);
+  EXPECT_EQ(get_error_code(receive_write_result()), ErrorCode::overloaded);
+  EXPECT_THAT(select_values("a"), IsEmpty());
   EXPECT_NEAR(select_ttl("b"), 88, 1);
+}
+
+// The node gets the same bytes from a client whose write TCP has retransmitted since that time.
+TEST_F(WriteArrivalTest, BackdatedWriteOfASynchronizedClientAfterAPauseLosesNoTtl) {
+  send_insert("before", 0, 0s);
+  ASSERT_OK(receive_write_result());
+  pause_coordinator();
+  simulation.run_for(20s);
+  resume_coordinator();
+  simulation.run_for(100ms);
+  send_insert("a", 100, -15s);
+  EXPECT_EQ(get_error_code(receive_write_result()), ErrorCode::overloaded);
+  EXPECT_THAT(select_values("a"), IsEmpty());
+  // This one is within the tolerance, but in an earlier second than its arrival.
+  while (run_on_client(get_wall_microseconds) % 1'000'000 > 100'000) simulation.run_for(50ms);
+  send_insert("b", 100, -900ms);
+  ASSERT_OK(receive_write_result());
+  EXPECT_EQ(select_ttl("b"), 100);
 }
 
 TEST_F(WriteArrivalTest, WriteWithAnUnknownArrivalTimeIsRefusedIfThatTimeMatters) {
