@@ -1,5 +1,7 @@
 #include "server/backlog_transfer.h"
 
+#include <ranges>
+
 #include "cluster/metadata_log/node_storage.h"
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_gate.h"
@@ -79,14 +81,41 @@ void mark_refused_write(CursorState& state, LogSequence sequence,
   }
 }
 
-Task<Result<bool>> has_space_for_backlog(std::string retired_directory) {
+// Returns the lowest cursor of `state` from which the flushed backlog fits on the disk, or else a
+// sequence after that backlog. The peers that lag the most are thus the first to lose theirs.
+Task<Result<LogSequence>> find_first_copied_sequence(std::string retired_directory,
+                                                     LogSequence flushed_sequence,
+                                                     const CursorState& state,
+                                                     storage::Store& store) {
   CO_ASSIGN_OR_RETURN(const auto segments,
                       co_await list_directory(storage::get_log_directory(retired_directory)));
   uint64_t log_bytes = 0;
   for (const DirectoryEntry& segment : segments) log_bytes += segment.size_bytes;
   CO_ASSIGN_OR_RETURN(const DiskSpace space, co_await get_disk_space(retired_directory));
+  const uint64_t max_bytes = space.available_bytes / kBacklogSpaceFactor;
+  const LogSequence min_sequence = std::max(state.get_min_cursor(), LogSequence(1));
   // Some filesystems report no size.
-  co_return space.total_bytes == 0 || space.available_bytes >= kBacklogSpaceFactor* log_bytes;
+  if (space.total_bytes == 0 || log_bytes <= max_bytes) co_return min_sequence;
+
+  // By cursor: the size of the records from there up to the next cursor.
+  std::map<LogSequence, uint64_t> sizes{{min_sequence, 0}, {state.default_cursor, 0}};
+  for (const auto& [peer, cursor] : state.lagging_cursors) sizes[cursor];
+  const auto add_size = [&](const storage::LogRecord& record) {
+    std::prev(sizes.upper_bound(record.sequence))->second +=
+        storage::get_log_record_size(record.mutation, record.origin);
+    return false;
+  };
+  CO_RETURN_IF_ERROR(co_await storage::copy_flushed_records(retired_directory, min_sequence,
+                                                            flushed_sequence, add_size, store));
+  LogSequence first_sequence = flushed_sequence + 1;
+  uint64_t total_bytes = 0;
+  for (const auto& [cursor, size] : sizes | std::views::reverse) {
+    total_bytes += size;
+    // The other new cores need their shares too.
+    if (total_bytes > max_bytes / get_core_count()) break;
+    first_sequence = std::clamp(cursor, min_sequence, first_sequence);
+  }
+  co_return first_sequence;
 }
 
 // The tokens of the saved metadata whose rows the node may store. The result includes the tables
@@ -108,18 +137,22 @@ Task<Result<convergence::TableSpans>> load_replicated_spans(std::string data_dir
 }
 
 // Logging a record again is a replay to the local node, so the same purge cutoffs apply to it.
-// Returns false if a record is lost.
+// Returns false if a record is lost for which `state` has no mark yet.
 Task<Result<bool>> copy_flushed_backlog(std::string data_directory, std::string retired_directory,
                                         LogSequence flushed_sequence, CursorState& state,
                                         storage::Store& store) {
-  const LogSequence first_sequence = std::max(state.get_min_cursor(), LogSequence(1));
+  const LogSequence min_sequence = std::max(state.get_min_cursor(), LogSequence(1));
+  if (min_sequence > flushed_sequence) co_return true;
+  CO_ASSIGN_OR_RETURN(
+      const LogSequence first_sequence,
+      co_await find_first_copied_sequence(retired_directory, flushed_sequence, state, store));
+  if (first_sequence > min_sequence) mark_lost_record(state, first_sequence - 1);
   if (first_sequence > flushed_sequence) co_return true;
-  CO_ASSIGN_OR_RETURN(const bool has_space, co_await has_space_for_backlog(retired_directory));
   Result<convergence::PurgeState> purge_state =
       co_await convergence::read_purge_state(get_purge_state_path(data_directory));
   if (!purge_state && purge_state.error().code == ErrorCode::not_found) purge_state.emplace();
   const Result<convergence::TableSpans> spans = co_await load_replicated_spans(data_directory);
-  if (!has_space || !purge_state || !spans) co_return false;
+  if (!purge_state || !spans) co_return false;
   convergence::PurgeGate gate;
   gate.install_state(std::move(*purge_state));
   const auto should_copy = [&](const storage::LogRecord& record) {

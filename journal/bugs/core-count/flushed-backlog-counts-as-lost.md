@@ -14,7 +14,10 @@ its peers as a refused replay does, which is no lost record.
 **Wrong guess.** The first version copied every admitted record. `LateReplayTest` showed that this stores the rows of released ranges again, where no deletion reaches them.
 The copy now also reads the saved metadata.
 
-**Cost.** A change of `cores` beside a long backlog writes that backlog twice more, and replays it to all peers. With less free space than three times the old log, or a
-record that exceeds the new log's limit, the backlog is still dropped.
+**Cost.** A change of `cores` beside a long backlog writes that backlog twice more, and replays it to all peers. A peer's backlog is still dropped if the free space is below
+three times its size, or if a record exceeds the new log's limit.
 
-**Test.** `OldDiskBacklogTest.ReplaysAFlushedBacklogAfterACoreCountChange`, which was an expected failure.
+**A gap of that fix**, found by reading it. It compared the free space with the whole log, so the long backlog of one dead peer cost all others their short ones, and the wait remained.
+With little space, the records are now measured, and copied from the lowest cursor whose backlog fits.
+
+**Tests.** `OldDiskBacklogTest.ReplaysAFlushedBacklogAfterACoreCountChange`, which was an expected failure, and `KeepsTheShorterBacklogInACoreCountChangeWithLittleSpace`.
