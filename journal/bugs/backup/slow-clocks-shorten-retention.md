@@ -11,6 +11,7 @@ already past their end.
 **Fix.** Both start at `ClockService::get_retention_start_seconds`, which is not before the stored purge time or the last round.
 
 **Not done.** If the clocks were slow for long, or there had been no round, the purge time lags after their correction. A `confirm-clock` then skips that lag, and
-shortens both periods by it.
+shortens both periods by it. `SnapshotTest.KnownIssueConfirmationAfterSlowClocksEndsARetention` shows that. If a reboot corrects the clocks, the nodes have the same disks and clocks as after an outage of
+that length, when the command is right to end the periods. So a fix must extend every running period by the skipped time, on each node as it learns of the command, even after an outage. That was not built.
 
 **Tests.** `SnapshotTest.SlowClocksShortenNoRetention` and `RestoreHoldTest.SlowClocksDoNotShortenAHold`.

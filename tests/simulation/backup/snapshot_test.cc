@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "convergence/recovery/recovery_service.h"
 #include "runtime/file.h"
 #include "simulation/backup/backup_fixture.h"
@@ -132,6 +134,25 @@ TEST_F(SnapshotTest, SlowClocksShortenNoRetention) {
   set_retention(0, 60s);
   simulation_.run_for(70s);
   EXPECT_THAT(list_snapshot_files(0), IsEmpty());
+}
+
+// Without a purge round, nothing keeps the purge time from following the slow clocks.
+TEST_F(SnapshotTest, KnownIssueConfirmationAfterSlowClocksEndsARetention) {
+  const auto set_clock_errors = [&](Duration error) {
+    for (const size_t index : {0, 1, 2}) cluster_.get_machine(index).set_clock_skew(error);
+    simulation_.run_for(10s);
+  };
+  create_table(1);
+  set_clock_errors(-48h);
+  execute_queries({"DROP TABLE ks.t"});
+  simulation_.run_for(5s);
+  set_clock_errors(0h);
+  simulation_.run_for(70s);
+  ASSERT_THAT(run_command(0, "list-snapshots").value(), SizeIs(1));
+  ASSERT_OK(run_command(0, "confirm-clock"));
+  simulation_.run_for(70s);
+  const size_t snapshot_count = run_command(0, "list-snapshots").value().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(snapshot_count, 1), "snapshot_count");
 }
 
 TEST_F(SnapshotTest, BaseAndDependentAreFoundUnderNamesWithDots) {
