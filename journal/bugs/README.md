@@ -132,7 +132,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A late key makes a query omit a healthy large partition (open)](clients/late-key-omits-large-partition.md)
 - [One late key failed all keys of `execute_lookups`](clients/late-key-fails-all-keys.md)
 - [`execute_lookups` kept using a cut-off node](clients/lookups-use-cut-off-node.md)
-- [A TTL started during the coordinator's pause (open)](clients/ttl-starts-in-a-pause.md)
+- [A TTL started during the coordinator's pause](clients/ttl-starts-in-a-pause.md)
 
 ## Clocks
 
@@ -392,6 +392,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A crash during a move made the node's only disk count as superseded](recovery/crash-during-claim-supersedes-disk.md)
 - [Recovery discarded the last copies of LOCAL_QUORUM writes](recovery/discard-ignores-local-quorum.md)
 - [Recovery discarded the last copies of writes at ONE](recovery/discard-loses-writes-at-one.md)
+- [A witness with a damaged or old disk verified a rolled-back one](recovery/damaged-witness-verifies-disk.md)
 - [A witness with an empty disk verified a rolled-back one](recovery/empty-witness-verifies-disk.md)
 - [A node exits once after a restore of a disk that an empty one had replaced](recovery/exit-of-a-copy-from-before-an-empty-disk.md)
 - [A run on a full disk made the next start count as a rollback](recovery/false-loss-after-full-disk-boot.md)

@@ -16,6 +16,7 @@
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
+#include "cluster/metadata_log/node_storage.h"
 #include "convergence/purge/purge_scheduler.h"
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
@@ -459,7 +460,9 @@ Task<Result<>> Node::create_recovery_service() {
       *services.rpc, std::move(cores), *services.purge,
       get_recovery_state_path(configuration_.data_directory));
   if (configuration_.assume_no_disk_rollback) services.recovery->trust_disk();
-  co_return co_await services.recovery->load_state();
+  const cluster::NodeStorage storage(get_metadata_directory(configuration_.data_directory));
+  CO_ASSIGN_OR_RETURN(const bool has_saved_metadata, co_await storage.check_metadata_exists());
+  co_return co_await services.recovery->load_state(has_saved_metadata);
 }
 
 Task<Result<>> Node::join_cluster() {

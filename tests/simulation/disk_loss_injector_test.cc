@@ -66,6 +66,10 @@ class ReadmittedNodeTest : public testing::Test {
 TEST_F(ReadmittedNodeTest, InjectorRestoresNoDiskOfTheRemovedMember) {
   const NodeId node_id = get_node_id();
   ASSERT_OK(losses.inject_loss(FaultKind::disk_rollback));
+  // `faults` runs the operator only for its own injector.
+  ASSERT_OK(faults.end_all_faults());
+  simulation.run_for(10s);
+  losses.confirm_disks_beside_lost_observations();
   ASSERT_OK(losses.settle_cluster());
   EXPECT_EQ(get_node_id(), node_id);
 }

@@ -20,6 +20,6 @@ A restart that keeps the position file is unaffected, and so is a suspended node
 
 **Tried and dropped.** The same rule for a witness whose disk was found to be an old image, with a further observation so that it learns of that in time.
 It made every rebooted node wait beside a single old disk: 90 tests of such rollbacks no longer recovered. And it cannot close the case, because two images of the same moment reveal nothing about each other.
-So two images at once remain an open bug. Only a confirmation of every joint reboot would close it.
+That rule was [added later](damaged-witness-verifies-disk.md) all the same. Two images of one moment remain an open bug.
 
 **Tests.** `EmptyWitnessTest.*`. In `RebootedOldDiskServesNoReads`, 600 of 600 reads were stale. Seven tests that reboot a node beside an emptied one now confirm its disk, and so does the simulation's operator, in runs that have wiped or corrupted a disk.

@@ -87,6 +87,10 @@ Task<Result<MetadataState>> NodeStorage::read_metadata() const {
   return load_record_file<MetadataState>(kFormat, get_path(kMetadataFile));
 }
 
+Task<Result<bool>> NodeStorage::check_metadata_exists() const {
+  return check_path_exists(get_path(kMetadataFile));
+}
+
 std::vector<std::string> NodeStorage::list_paths() const {
   return {get_path(kIdentityFile), get_path(kRaftFile), get_path(kMetadataFile),
           get_path(kPendingChangesFile)};

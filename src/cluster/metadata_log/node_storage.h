@@ -68,6 +68,7 @@ class NodeStorage {
   Task<Result<StoredNodeState>> load_state();
   // Reads the saved metadata, with its `file_owner`, and changes no file.
   Task<Result<MetadataState>> read_metadata() const;
+  Task<Result<bool>> check_metadata_exists() const;
   // See read_machine_fingerprint(). load_state() reads it.
   uint64_t get_machine_fingerprint() const { return machine_fingerprint_; }
   std::vector<std::string> list_paths() const;

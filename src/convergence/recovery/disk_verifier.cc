@@ -147,8 +147,12 @@ RequestOutcome DiskVerifier::classify_failure(NodeId witness, const Error& error
 }
 
 Task<Result<>> DiskVerifier::request_acknowledgement_fence(NodeId peer) {
+  AcknowledgementFenceRequest request{.epoch = context_.get_metadata()->get_epoch()};
+  if (const auto& positions = context_.state.witnessed_positions; positions.contains(peer)) {
+    request.last_position = positions.at(peer);
+  }
   Result<AcknowledgementFenceResponse> outcome =
-      co_await context_.call_node(peer, AcknowledgementFenceRequest{}, kFenceTimeout);
+      co_await context_.call_node(peer, std::move(request), kFenceTimeout);
   context_.unreachable_peers.erase(peer);
   if (!outcome && is_link_failure(outcome.error())) context_.unreachable_peers.insert(peer);
   CO_ASSIGN_OR_RETURN(const AcknowledgementFenceResponse response, std::move(outcome));
@@ -374,7 +378,8 @@ std::string DiskVerifier::describe_missing_replicas() const {
   }
   return description +
          "the reachable nodes cannot prove that this disk is not an old copy; if no disk was "
-         "restored from a copy, run the admin command confirm-disks, and otherwise see "
+         "restored from a copy, or each such node reports lost data, run the admin command "
+         "confirm-disks, and otherwise see "
          "accept-data-loss";
 }
 

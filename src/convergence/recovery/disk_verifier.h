@@ -10,7 +10,8 @@ namespace widecore::convergence {
 // Performs the I/O of a VerificationStateMachine, and publishes its assessment of the disk.
 class DiskVerifier {
  public:
-  explicit DiskVerifier(RecoveryContext& context) : context_(context) {}
+  DiskVerifier(RecoveryContext& context, DiskChecker& checker)
+      : context_(context), checker_(checker) {}
 
   void start();
 
@@ -54,7 +55,7 @@ class DiskVerifier {
   std::string describe_missing_replicas() const;
 
   RecoveryContext& context_;
-  DiskChecker checker_{context_};
+  DiskChecker& checker_;
   VerificationStateMachine machine_;
   MonotonicTime start_time_;
   bool is_trusted_by_operator_ = false;

@@ -58,6 +58,7 @@ Task<Result<>> record_layout_change(std::string state_path, LayoutChange change)
   if (!state.is_layout_changing()) {
     if (!has_reached_positions(change.log_positions, state.boots.back().log_positions)) {
       state.losses.push_back(kTotalLoss);
+      state.forget_observations();
     }
     state.start_boot(change.boot_id, change.log_positions);
     state.boots.back().log_positions.clear();
@@ -69,6 +70,8 @@ Task<Result<>> record_retired_losses(std::string state_path, std::vector<Loss> l
   if (losses.empty()) co_return {};
   CO_ASSIGN_OR_RETURN(RecoveryState state, co_await load_state_or_total_loss(state_path));
   state.losses.insert(state.losses.end(), losses.begin(), losses.end());
+  if (std::ranges::count(losses, Loss::kAllTables, &Loss::table_id) != 0)
+    state.forget_observations();
   co_return co_await replace_file(state_path, seal_recovery_state(state));
 }
 

@@ -50,7 +50,7 @@ RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
       purge(purge_service),
       state_path_(std::move(state_path)) {}
 
-Task<Result<>> RecoveryContext::load_state() {
+Task<Result<>> RecoveryContext::load_state(bool has_saved_metadata) {
   const LogPositions positions = co_await run_on_cores(
       [](const RecoveryCore& core) { return core.store->get_durable_sequence(); });
   Result<RecoveryState> loaded = co_await load_recovery_state(state_path_);
@@ -62,14 +62,17 @@ Task<Result<>> RecoveryContext::load_state() {
     } else if (!state.boots.empty() &&
                !has_reached_positions(positions, state.boots.back().log_positions)) {
       add_total_loss(true, "a commit log ends before a position that it had synced");
+      state.forget_observations();
     }
   } else if (loaded.error().code == ErrorCode::not_found &&
              std::ranges::max(positions) == storage::LogSequence{0}) {
     state.is_new = true;
+    // This state is saved before any metadata.
+    if (has_saved_metadata) state.forget_observations();
   } else if (loaded.error().code == ErrorCode::not_found ||
              loaded.error().code == ErrorCode::corruption) {
     add_total_loss(true, loaded.error().message);
-    state.reobserved_peers.emplace();
+    state.forget_observations();
   } else {
     co_return std::unexpected(loaded.error());
   }
@@ -77,6 +80,13 @@ Task<Result<>> RecoveryContext::load_state() {
   if (!is_purge_state_known()) add_total_loss(true, "its purge state is damaged");
   if (get_position_evidence().verdict == PositionVerdict::rolled_back && !has_total_loss_) {
     add_total_loss(false, "its position file shows a later state of its disk");
+  }
+  const auto has_lost_data = [](const RecoveryCore& core) -> uint8_t {
+    return core.store->has_lost_data();
+  };
+  if (std::ranges::max(co_await run_on_cores(has_lost_data)) != 0 ||
+      get_position_evidence().verdict == PositionVerdict::rolled_back) {
+    state.forget_observations();
   }
   update_unchecked_sequences(state, positions);
   state.start_boot(get_random()(), positions);

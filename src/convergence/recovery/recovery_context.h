@@ -36,7 +36,7 @@ class RecoveryContext {
                   PurgeService& purge_service, std::string state_path);
 
   // Starts a new boot, durably, and records what the local files show to be lost.
-  Task<Result<>> load_state();
+  Task<Result<>> load_state(bool has_saved_metadata);
   // Completes when the state as of the call is durable. Concurrent calls share writes.
   Task<Result<>> save_state();
   // Whether the last write of the state failed.

@@ -57,7 +57,10 @@ struct AcknowledgementFenceRequest {
 
   Uuid cluster_id;
   NodeId node = 0;
-  WIDECORE_FIELDS(cluster_id, node)
+  // As in an ObservationRequest, so that the response shows a rollback that only the sender knows.
+  MetadataEpoch epoch;
+  std::optional<DiskPosition> last_position;
+  WIDECORE_FIELDS(cluster_id, node, epoch, last_position)
 };
 
 struct ReplayWaitResponse {

@@ -9,8 +9,8 @@ constexpr Duration kVerificationTimeout = 3s;
 
 }  // namespace
 
-Task<Result<>> RecoveryService::load_state() {
-  CO_RETURN_IF_ERROR(co_await context_.load_state());
+Task<Result<>> RecoveryService::load_state(bool has_saved_metadata) {
+  CO_RETURN_IF_ERROR(co_await context_.load_state(has_saved_metadata));
   co_await peer_verifier_.enable_verification();
   witness_.register_startup_handler();
   co_return Result<>();
@@ -19,10 +19,11 @@ Task<Result<>> RecoveryService::load_state() {
 Task<Result<>> RecoveryService::start_service() {
   RecoveryState& state = context_.state;
   const auto metadata = context_.get_metadata();
-  if (std::exchange(state.is_new, false) && metadata->get_local_node().has_rejoined) {
+  if (std::exchange(state.is_new, false) &&
+      (metadata->get_local_node().has_rejoined || state.reobserved_peers)) {
     context_.add_total_loss(false, "its disk is empty");
     state.is_rebuilding = true;
-    state.reobserved_peers.emplace();
+    state.forget_observations();
   }
   // A disk that has booted before may be an old copy of a rebuild, with rows that were purged
   // since.

@@ -32,7 +32,8 @@ class RecoveryService {
 
   // Records a new boot. Call it before the node accepts any write.
   // Errors: unsupported_version, and those of the filesystem.
-  Task<Result<>> load_state();
+  // `has_saved_metadata` tells whether the data directory is that of a member.
+  Task<Result<>> load_state(bool has_saved_metadata);
   // Call once the node has cluster metadata. It waits, for a bounded time, until the reachable
   // witnesses have been heard and verified. Errors: those of the filesystem.
   Task<Result<>> start_service();
@@ -52,9 +53,10 @@ class RecoveryService {
 
  private:
   RecoveryContext context_;
-  Witness witness_{context_};
+  DiskChecker checker_{context_};
+  Witness witness_{context_, checker_};
   PeerVerifier peer_verifier_{context_, witness_};
-  DiskVerifier verifier_{context_};
+  DiskVerifier verifier_{context_, checker_};
   WaiverRecorder waiver_recorder_{context_};
   RangeRebuilder rebuilder_{context_, verifier_};
 };

@@ -66,6 +66,7 @@ void RecoveryState::cover_earlier_boots(const DiskPosition& witnessed) {
 }
 
 void RecoveryState::record_missing_position(const DiskPosition& witnessed) {
+  forget_observations();
   ++boots.back().boot_number;
   recovered_boot_ids.push_back(witnessed.boot_id);
   if (recovered_boot_ids.size() > kMaxBootCount) recovered_boot_ids.pop_front();

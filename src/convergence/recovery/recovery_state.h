@@ -146,7 +146,7 @@ struct RecoveryState {
   LogPositions unused_positions;  // Keeps the field order of format version 4.
   // Those of the present exclusions, and of the last one of each node that has resumed.
   std::map<Exclusion, Waiver> waivers;
-  // Set from the loss of this state until it has all neighbors: the peers that were observed since
+  // Set from forget_observations() until it has all neighbors: the peers that were observed since
   // then with a verified disk. The loss may have removed the only evidence of any other's rollback.
   std::optional<std::set<NodeId>> reobserved_peers;
   WIDECORE_FIELDS(boots, recovered_boot_ids, losses, is_new, is_rebuilding, witnessed_positions,
@@ -170,6 +170,8 @@ struct RecoveryState {
   bool has_lost_observations(NodeId peer) const {
     return reobserved_peers && !reobserved_peers->contains(peer);
   }
+  // Call if the disk has lost a later version of this state, or any records of a commit log.
+  void forget_observations() { reobserved_peers.emplace(); }
   // Call if includes_position() is false, and record a total loss. The witness then replaces
   // `witnessed` by a position of the present boot, which no earlier copy of the disk includes.
   void record_missing_position(const DiskPosition& witnessed);

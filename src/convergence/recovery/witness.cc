@@ -320,6 +320,12 @@ Task<Result<AcknowledgementFenceResponse>> Witness::decline_fence(NodeId peer, E
 Task<Result<AcknowledgementFenceResponse>> Witness::handle_acknowledgement_fence(
     AcknowledgementFenceRequest request) {
   CO_RETURN_IF_ERROR(context_.check_sender(request.cluster_id, request.node));
+  if (request.last_position && !context_.state.includes_position(*request.last_position)) {
+    checker_.compare_position(request.last_position, request.epoch,
+                              context_.format_node(request.node));
+    // The sender's next observation fails until the loss is saved.
+    std::ignore = co_await checker_.commit_losses();
+  }
   if (const Result<> progress = check_log_progress(); !progress) {
     co_return co_await decline_fence(request.node, progress.error());
   }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "convergence/recovery/disk_checker.h"
 #include "convergence/recovery/recovery_context.h"
 #include "replication/catch_up/catch_up_service.h"
 
@@ -14,7 +15,7 @@ namespace widecore::convergence {
 // since, it holds the catch-up cursors back, and sends them again if the peer restarts.
 class Witness {
  public:
-  explicit Witness(RecoveryContext& context) : context_(context) {}
+  Witness(RecoveryContext& context, DiskChecker& checker) : context_(context), checker_(checker) {}
 
   // Answers fences until start(), which a changed core count delays until the metadata has it.
   void register_startup_handler();
@@ -92,6 +93,7 @@ class Witness {
                                NodeId peer);
 
   RecoveryContext& context_;
+  DiskChecker& checker_;
   std::map<NodeId, PeerState> peers_;
   std::set<NodeId> neighbors_;  // As of the last period.
   std::multiset<MonotonicTime> log_wait_start_times_;

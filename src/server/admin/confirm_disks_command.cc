@@ -17,7 +17,8 @@ constexpr Duration kPollInterval = 100ms;
 // Longer than a trusted disk waits for its witnesses.
 constexpr Duration kCompletionTimeout = 30s;
 constexpr std::string_view kAssertion =
-    "no disk was restored from a copy, that no earlier process of a node runs, and that no machine "
+    "no disk was restored from a copy unless its node reports lost data, that no earlier process "
+    "of a node runs, and that no machine "
     "from which a node has moved will start that node again before a reboot";
 
 struct DiskConfirmation {

@@ -179,6 +179,7 @@ void DiskLossInjector::restore_old_disk() {
     faults_.allow_superseded_exit(affected_node_);
   log_info("restoring the old disk of node{}", affected_node_);
   last_restored_node_ = affected_node_;
+  has_restored_disk_ = true;
   get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
 }
 
@@ -424,7 +425,8 @@ void DiskLossInjector::confirm_disks_beside_lost_observations() {
   // A cancelled replacement wipes a disk without this class.
   const bool may_have_wiped_disk =
       has_wiped_disk_ || settings_.has_fault(FaultKind::cancelled_replacement);
-  if (!may_have_wiped_disk && !has_corrupted_disk_) return;
+  const bool may_have_old_disk = has_restored_disk_ || settings_.has_fault(FaultKind::disk_clone);
+  if (!may_have_wiped_disk && !has_corrupted_disk_ && !may_have_old_disk) return;
   for (const size_t node : cluster_.list_active_nodes()) {
     if (node == last_restored_node_ || !cluster_.is_witness(node)) continue;
     convergence::RecoveryService& recovery = *cluster_.get_first_core(node).recovery;

@@ -97,6 +97,7 @@ class DiskLossInjector {
   Duration last_settle_time_{};
   bool has_corrupted_disk_ = false;
   bool has_wiped_disk_ = false;
+  bool has_restored_disk_ = false;
   std::set<size_t> nodes_with_corrupted_identity_;
   bool is_clone_running_ = false;
   std::optional<size_t> last_restored_node_;  // Until it has recovered.

@@ -204,6 +204,10 @@ TEST_F(FailedDiskTest, KnownIssueNodeThatCannotSaveItsLossStopsARestartOfTheClus
   ASSERT_EQ(read_metric(0, "widecore_recovery_disk_losses_total"), 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovering(1)), "is_recovering");
   ASSERT_OK(run_on_node(0, 0, unblock_state_file));
+  // They have rebooted beside an old disk.
+  for (const size_t index : {1, 2}) {
+    run_on_node(index, 0, [](CoreServices& node) { node.recovery->trust_disk(); });
+  }
   for (const size_t index : {0, 1, 2}) wait_for_recovery(index);
 }
 

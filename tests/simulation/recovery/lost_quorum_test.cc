@@ -171,6 +171,75 @@ TEST_F(EmptyWitnessTest, WitnessBehindABrokenLinkVerifiesNoDisk) {
   EXPECT_FALSE(first_cores_[2]->recovery->get_status().is_verified);
 }
 
+// Node 2 reboots from an image that lacks version 3, which only node 1 has acknowledged too. Node 1
+// has a loss that it can detect.
+class DamagedWitnessTest : public LostQuorumTest {
+ protected:
+  void SetUp() override {
+    LostQuorumTest::SetUp();
+    simulation_.run_for(3s);
+  }
+
+  // Node 1 does not observe node 2 after that write, so only its commit log can replace the write.
+  void lose_last_write() {
+    const SimulatedDisk::Snapshot image = machines_[2]->get_disk().take_snapshot();
+    ASSERT_OK(write_partition(1, 0, make_partition(0, 3), ConsistencyLevel::quorum));
+    restore_disk(2, image, /*keeps_position_file=*/false);
+  }
+  void remove_witness_files(const std::function<bool(std::string_view)>& is_removed) {
+    machines_[1]->cut_power();
+    SimulatedDisk& disk = machines_[1]->get_disk();
+    std::map<std::string, std::string> files;
+    for (const std::string& path : disk.list_files()) {
+      if (!is_removed(path)) files[path] = disk.read_file(path).value();
+    }
+    disk.wipe_contents();
+    for (const auto& [path, contents] : files) disk.write_file(path, contents);
+  }
+  void expect_wait_for_confirmation() {
+    for (const size_t index : {0, 1, 2}) start_node(index);
+    simulation_.run_for(60s);
+    EXPECT_FALSE(read_partition(0, 0, ConsistencyLevel::quorum));
+    EXPECT_TRUE(awaits_lost_observations(2));
+  }
+};
+
+TEST_F(DamagedWitnessTest, WitnessWithoutItsStoreVerifiesNoDisk) {
+  lose_last_write();
+  remove_witness_files([](std::string_view path) { return path.starts_with("/data/core0/"); });
+  expect_wait_for_confirmation();
+}
+
+TEST_F(DamagedWitnessTest, WitnessWithoutItsCommitLogVerifiesNoDisk) {
+  lose_last_write();
+  remove_witness_files([](std::string_view path) { return path.ends_with(".log"); });
+  expect_wait_for_confirmation();
+}
+
+TEST_F(DamagedWitnessTest, WitnessWithOnlyItsMetadataVerifiesNoDisk) {
+  lose_last_write();
+  remove_witness_files([](std::string_view path) {
+    return path.starts_with("/data/core0/") || path.starts_with("/data/recovery_state");
+  });
+  expect_wait_for_confirmation();
+}
+
+TEST_F(DamagedWitnessTest, OldDiskThatItsPositionFileRevealsVerifiesNoDisk) {
+  const SimulatedDisk::Snapshot image = machines_[1]->get_disk().take_snapshot();
+  lose_last_write();
+  restore_disk(1, image, /*keeps_position_file=*/true);
+  expect_wait_for_confirmation();
+}
+
+TEST_F(DamagedWitnessTest, OlderOfTwoImagesVerifiesNoDisk) {
+  const SimulatedDisk::Snapshot image = machines_[1]->get_disk().take_snapshot();
+  write_all_keys(2, 1);
+  simulation_.run_for(3s);
+  lose_last_write();
+  restore_disk(1, image, /*keeps_position_file=*/false);
+  expect_wait_for_confirmation();
+}
+
 // After a purge round, node 1 finds a corrupt block whose rows both other replicas have. Node 2 is
 // down at that time.
 class PurgedDamageTest : public PurgeFixture {

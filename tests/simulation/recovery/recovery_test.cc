@@ -28,6 +28,17 @@ class RecoveryTest : public RepairFixture {
     machines_[index]->get_disk().restore_snapshot(snapshot);
   }
 
+  // If the node has rebooted beside a replica that has lost data, the operator confirms its disk.
+  void confirm_intact_disk(size_t index) {
+    const auto confirm_disk = [](CoreServices& node) {
+      const bool is_waiting =
+          node.recovery->get_status().wait_reason.contains("has lost its observations");
+      if (is_waiting) node.recovery->trust_disk();
+      return is_waiting;
+    };
+    if (run_on_node(index, 0, confirm_disk)) simulation_.run_for(2s);
+  }
+
   bool can_serve_key(Bytes key) {
     const Token token = compute_token(key);
     return run_on_node(1, 0, [&](CoreServices& node) {
@@ -163,6 +174,7 @@ TEST_P(DiskRollbackTest, CopyFromTheSameBootIsDetectedAndWaitsForEveryReplica) {
     EXPECT_THAT(get_status().wait_reason, testing::HasSubstr("10.0.0.3:7000 is down"));
   }
   restart_node(2);
+  confirm_intact_disk(2);
   EXPECT_TRUE(can_serve_key("key"));
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }
@@ -185,7 +197,8 @@ TEST_P(DiskRollbackTest, CrashLoopNeitherHidesARollbackNorCountsAsOne) {
 
 // No witness has observed the lost position, so only the replay can restore the write.
 TEST_P(DiskRollbackTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
-  machines_[2]->cut_power();
+  // After a reboot, node 2 would wait for the operator beside a detected loss.
+  stop_for_rollback(2);
   for (const size_t coordinator : {0, 1}) {
     for (const bool does_witness_crash : {false, true}) {
       const std::string key = fmt::format("key {} {}", coordinator, does_witness_crash);
@@ -295,6 +308,7 @@ TEST_F(RecoveryTest, DamageToTheLastLogBatchIsDetectedWhileTheOtherHolderIsDown)
   restart_node(1);
   EXPECT_FALSE(can_serve_key(kKey));
   restart_node(0);
+  for (const size_t index : {0, 2}) confirm_intact_disk(index);
   EXPECT_TRUE(can_serve_key(kKey));
   EXPECT_EQ(read_from_store(1, kKey), row_);
 }
@@ -349,6 +363,7 @@ TEST_P(DiskRollbackTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
   EXPECT_EQ(count_disk_losses(), keeps_position_file_ ? 1 : 0);
   restart_node(0);
   EXPECT_EQ(count_disk_losses(), 1);
+  for (const size_t index : {0, 2}) confirm_intact_disk(index);
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }
 
@@ -633,6 +648,7 @@ class OldDiskWithoutCursorsTest : public DiskRollbackTest {
     get_disk().corrupt_byte("/data/core0/catch_up_cursors", 14);
     restart_node(1);
     restart_node(2);
+    confirm_intact_disk(2);
     simulation_.run_for(10s);
   }
 };
@@ -755,6 +771,7 @@ class OldDiskBacklogTest : public RecoveryTest,
       simulation_.run_for(10s);
     }
     restart_node(2);
+    confirm_intact_disk(2);
     simulation_.run_for(10s);
   }
   void expect_complete_rebuild() {
@@ -858,6 +875,29 @@ TEST_P(OldDiskBacklogTest, ReplaysAFlushedBacklogAfterACoreCountChange) {
   expect_complete_rebuild();
   ASSERT_OK(synchronize_ring(0));
   for (const size_t index : {0, 1, 2}) EXPECT_NE(read_from_store(index, "deleted"), row_);
+}
+
+TEST_P(OldDiskBacklogTest, KeepsTheShorterBacklogInACoreCountChangeWithLittleSpace) {
+  simulation_.heal_network();
+  simulation_.run_for(10s);
+  exceed_backlog_quota();
+  simulation_.isolate_machine(*machines_[1]);
+  simulation_.run_for(10s);
+  ASSERT_OK(write_at_level(1, "last", ConsistencyLevel::one));
+  ASSERT_OK(run_on_node(1, 0, [](CoreServices& node) { return node.store->flush_memtables(); }));
+  simulation_.run_for(3s);
+  machines_[1]->cut_power();
+  uint64_t log_bytes = 0;
+  for (const std::string& path : get_disk().list_files("/data/core0/log")) {
+    log_bytes += get_disk().read_file(path)->size();
+  }
+  get_disk().get_options().capacity_bytes = get_disk().get_used_bytes() + 3 * log_bytes - 1;
+  machines_[1]->set_core_count(2);
+  start_node(1);
+  resume_rebuild();
+  simulation_.run_for(60s);
+  expect_complete_rebuild();
+  for (const size_t index : {0, 1}) EXPECT_EQ(read_from_store(index, "last"), row_);
 }
 
 TEST_P(OldDiskBacklogTest, ProceedsIfOnlyTheBacklogOfOneReplicaWasDropped) {

@@ -34,8 +34,7 @@ class ReturningHolderTest : public SafetyFixture,
     simulation_.isolate_machine(*machines_[kHolder]);
     if (absence == Absence::pause) machines_[kHolder]->pause_process();
     if (absence == Absence::restart) machines_[kHolder]->cut_power();
-    machines_[kRolledBack]->cut_power();
-    machines_[kRolledBack]->get_disk().restore_snapshot(old_disk);
+    restore_disk(kRolledBack, old_disk, /*keeps_position_file=*/false);
     start_node(kRolledBack);
     start_node(kLagging);
     simulation_.run_for(10s);
@@ -78,6 +77,7 @@ class ReturningHolderTest : public SafetyFixture,
         if (!is_serving(index)) continue;
         machines_[index]->spawn_task([this, index] { return read_all_keys(index); });
       }
+      confirm_disks_beside_restored_ones();
       simulation_.run_for(period);
     }
   }

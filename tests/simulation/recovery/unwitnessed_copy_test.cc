@@ -73,7 +73,7 @@ class UnwitnessedCopyTest : public SafetyFixture, public testing::WithParamInter
       const auto& gate = first_cores_[kRestoredNode]->recovery_gate;
       return gate != nullptr && gate->can_serve_reads(table_id_, token, token);
     };
-    ASSERT_TRUE(simulation_.run_until(can_serve_key, 1min));
+    ASSERT_TRUE(run_with_confirmations_until(can_serve_key, 1min));
     EXPECT_TRUE(read_from_store(kRestoredNode, kKey) == expected_partition_);
   }
 

@@ -451,6 +451,8 @@ TEST_P(HiddenRollbackTest, WitnessBehindABrokenLinkDetectsARollbackAfterARestart
   EXPECT_EQ(count_disk_losses(), 1);
   EXPECT_FALSE(has_recovered(kRestarted));
   EXPECT_NE(read_version(kRestarted), 1);
+  for (const size_t index : {kHolder, kThird}) confirm_disk(index);
+  simulation_.run_for(3s);
   EXPECT_EQ(read_version(kThird), 2);
   simulation_.heal_network();
   ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRestarted));
@@ -664,6 +666,7 @@ TEST_F(NewWitnessTest, DiskFromBeforeTheFirstTableLeavesLaterTablesUnverified) {
         table_id_, kMinToken, kMaxToken));
   }
   start_node(kHolder);
+  confirm_disk_beside_empty_witness(kHolder);
   for (const size_t index : {kRestarted, kThird}) {
     ASSERT_TRUE(simulation_.run_until(
         [&] { return get_metadata(index)->get_schema().find_table("ks", "rows") != nullptr; },
