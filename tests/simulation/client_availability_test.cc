@@ -138,6 +138,9 @@ TEST_F(ClientAvailabilityTest, DrainLosesNoWriteOfAThreadThatWasComputing) {
       simulation.run_until([&] { return cluster.get_machine(1).get_exit_status() == 0; }, 1min));
   client.resume_process();
   simulation.run_for(500us);
+  // Unread input needs no retransmission, which the simulator delays by up to 10 times
+  // `max_latency`.
+  simulation.set_network_options({.max_latency = 20us});
   simulation.unblock_link(cluster.get_machine(1), client);
   EXPECT_TRUE(simulation.run_until([&] { return write_count == kKeyCount; }, 1min));
 }
