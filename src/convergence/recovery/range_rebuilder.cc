@@ -19,6 +19,7 @@ constexpr Duration kWaitReportPeriod = 30s;
 // one period.
 constexpr size_t kMinBatchedLossCount = 1000;
 constexpr Duration kPublicationPeriod = 200ms;
+constexpr size_t kConcurrentDiscardCount = 32;
 
 // The losses that one core's store has recorded by itself.
 struct StorageLosses {
@@ -423,6 +424,7 @@ Task<> RangeRebuilder::record_permanent_losses(const std::vector<Job>& jobs) {
 Task<Result<>> RangeRebuilder::discard_damaged_data(std::vector<Job>& jobs,
                                                     bool accepts_data_loss) {
   CO_RETURN_IF_ERROR(co_await discard_gained_spans(jobs));
+  co_await discard_held_spans(jobs);
   // A source that is slow to catch up must not cost a timeout for each of its spans.
   std::set<std::vector<NodeId>> failed_source_sets;
   // The cores and sources whose backlog has been delivered since the last discard.
@@ -479,6 +481,22 @@ Task<Result<>> RangeRebuilder::discard_gained_spans(std::vector<Job>& jobs) {
     }
     return when_all_succeed(std::move(discards));
   }));
+}
+
+// These share flushes too. After the first span that must wait, the caller tries the rest in turn.
+Task<> RangeRebuilder::discard_held_spans(std::vector<Job>& jobs) {
+  size_t next_index = 0;
+  const auto run_worker = [&]() -> Task<> {
+    while (next_index < jobs.size()) {
+      Job& job = jobs[next_index++];
+      if (!job.has_all_sources || job.is_discarded || !needs_discard(job.loss)) continue;
+      job.is_discarded = (co_await discard_if_safe(job)).value_or(false);
+      if (!job.is_discarded) next_index = jobs.size();
+    }
+  };
+  WaitGroup workers;
+  for (size_t count = 0; count < kConcurrentDiscardCount; ++count) workers.spawn(run_worker());
+  co_await workers.wait();
 }
 
 Task<Result<bool>> RangeRebuilder::discard_if_safe(const Job& job) {

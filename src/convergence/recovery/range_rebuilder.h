@@ -40,7 +40,7 @@ class RangeRebuilder {
     std::vector<NodeId> complete_sources;
     // The processes that were intact at their fences.
     std::map<NodeId, uint64_t> intact_boot_ids;
-    bool is_discarded = false;  // By discard_gained_spans().
+    bool is_discarded = false;  // By discard_gained_spans() or discard_held_spans().
     // The operator has accepted that some quorum has no intact replica.
     bool has_lost_quorum = false;
 
@@ -70,6 +70,7 @@ class RangeRebuilder {
   Task<> record_permanent_losses(const std::vector<Job>& jobs);
   Task<Result<>> discard_damaged_data(std::vector<Job>& jobs, bool accepts_data_loss);
   Task<Result<>> discard_gained_spans(std::vector<Job>& jobs);
+  Task<> discard_held_spans(std::vector<Job>& jobs);
   // Returns false if the span may hold the last copy of an acknowledged write.
   Task<Result<bool>> discard_if_safe(const Job& job);
   Task<Result<>> discard_span(const Loss& loss);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "convergence/recovery/recovery_service.h"
 #include "simulation/fixtures/safety_fixture.h"
 
@@ -159,12 +157,12 @@ class UngroupedResumptionTest : public ResumptionTest {
   }
 };
 
-// Known issue: the spans are discarded one at a time. Without writes, the recovery takes 9 s.
-TEST_F(UngroupedResumptionTest, KnownIssueWritesSlowTheRecovery) {
+// Each discard needs a flush, so they must share those. Without writes, the recovery takes 9 s.
+TEST_F(UngroupedResumptionTest, WritesDoNotSlowTheRecovery) {
   ASSERT_NO_FATAL_FAILURE(decommission_during_suspension());
   ASSERT_NO_FATAL_FAILURE(resume_with_slow_disk());
   const Duration recovery_time = measure_recovery_under_writes().total;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(recovery_time, 20s), "recovery_time");
+  EXPECT_LT(recovery_time, 20s);
 }
 
 }  // namespace
