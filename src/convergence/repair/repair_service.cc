@@ -136,7 +136,15 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
     for (const TokenSpan span : split_at_node_ranges(scope.span, *replica_map, local_node)) {
       co_await yield_if_needed();
       const auto replicas = replica_map->list_joint_replicas(span.last);
-      const std::vector<NodeId> peers = select_peers(replicas, local_node, only_peer);
+      std::vector<NodeId> peers = select_peers(replicas, local_node, only_peer);
+      const auto is_gaining = [&](NodeId node) {
+        return get_replica_role(*replica_map, span.last, node) == ReplicaRole::gaining;
+      };
+      // A gaining node copies the range, and gets each repaired row like any other write. In
+      // the handover it may have rows that the current replicas lack.
+      if (mode == RepairMode::repair && !only_peer && !replica_map->are_reads_joint()) {
+        std::erase_if(peers, is_gaining);
+      }
       for (const NodeId peer : peers) {
         if (only_peer || cluster_.is_node_up(peer)) continue;
         co_return make_error(ErrorCode::unavailable, "replica {} of keyspace {} is down",
@@ -144,9 +152,6 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
                              keyspace_name);
       }
       if (peers.empty()) continue;
-      const auto is_gaining = [&](NodeId node) {
-        return get_replica_role(*replica_map, span.last, node) == ReplicaRole::gaining;
-      };
       if (is_pull_mode(mode) && is_gaining(peers.front())) continue;
       if (mode == RepairMode::repair &&
           (is_gaining(local_node) || std::ranges::any_of(peers, is_gaining))) {

@@ -366,8 +366,7 @@ TEST_F(StalledJoinTest, RepairProceeds) {
   }
 }
 
-// A known issue: a node that gains a range takes part in no repair until it has copied it.
-TEST_F(MembershipTest, KnownIssueRepairFailsForRangesThatAreBeingCopied) {
+TEST_F(MembershipTest, RepairCoversRangesThatAreBeingCopied) {
   start_with_data(3);
   const size_t joining = add_node();
   const auto is_copying = [&] {
@@ -380,12 +379,18 @@ TEST_F(MembershipTest, KnownIssueRepairFailsForRangesThatAreBeingCopied) {
   ASSERT_TRUE(simulation_.run_until(
       [&] { return first_cores_[0]->cluster->is_node_up(joining_id); }, 1min));
   DiskOptions& disk = machines_[joining]->get_disk().get_options();
+  const DiskOptions original_disk = disk;
   disk.min_latency = disk.max_latency = 500ms;
   simulation_.run_for(1s);
+  for (int key = 0; key < kKeyCount; ++key) {
+    write_to_store(key % 3, std::to_string(key), make_partition(key, 2));
+  }
   ASSERT_TRUE(is_copying());
-  const auto summary = synchronize_ring(0);
-  const std::string error = summary ? "" : summary.error().message;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "a replica is copying tokens");
+  ASSERT_OK(synchronize_ring(0));
+  ASSERT_TRUE(is_copying());
+  disk = original_disk;
+  ASSERT_TRUE(simulation_.run_until([&] { return !get_topology().transition; }, 5min));
+  for (size_t index = 0; index < nodes_.size(); ++index) expect_stored_keys(index, 2);
 }
 
 // A known issue: a start must save its boot, and even the reserve of that file needs new blocks.
