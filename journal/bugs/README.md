@@ -183,6 +183,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An increment after a successful deletion was lost](counters/increment-after-deletion.md)
 - [A deletion after one from a fast clock had no effect](counters/deletion-after-fast-clock.md)
 - [A counter deletion did not keep its timestamp](counters/limited-deletion-timestamp.md)
+- [Planned operations timed out increments](counters/planned-operations-fail-increments.md)
 - [The manual let a quorum read of a counter go back](counters/read-goes-back.md)
 - [A restore after a return to disk images hid new increments](counters/restore-after-disk-images.md)
 - [A restore into a rebuilt cluster hid new increments](counters/restore-into-rebuilt-cluster.md)
@@ -421,6 +422,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An old disk lost the rows of a pull, and its witnesses trusted it](recovery/rollback-after-a-pull.md)
 - [An old disk hid the large partitions that its node had restored](recovery/rollback-of-the-source-of-a-partition.md)
 - [A second restart during a removal waits for the other datacenter (open)](recovery/second-restart-during-removal.md)
+- [A node that had missed a decommission stayed unready for minutes](recovery/sequential-discards.md)
 - [An old disk discards later writes beside a 0.2.0 peer that started with a slow clock](recovery/slow-old-peer-discards-later-writes.md)
 - [A recovery after a suspension is slow, and reported an outdated wait reason](recovery/slow-recovery-after-a-suspension.md)
 - [One core's stalled log stops the observations of a restarted peer](recovery/stalled-log-stops-observations.md)
@@ -440,6 +442,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A late repair stored rows on a former replica](repair/late-repair-on-former-replica.md)
 - [A pull read around a corrupt block, and deleted rows returned](repair/pull-reads-around-corruption.md)
 - [Read repair split the batch that had shrunk a partition](repair/read-repair-of-shrunk-partition.md)
+- [`repair` failed for ranges that were being copied](repair/repair-fails-during-copy.md)
 - [A stalled topology change stopped all repairs](repair/repair-refused-during-transition.md)
 - [A repair of selected tables skipped a part of a span after a join](repair/repair-skips-split-span.md)
 - [A repair split a batch on a core with little memory](repair/repair-with-little-memory.md)
@@ -458,6 +461,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A refused write spread from its coordinator's log](replication/stale-write-spreads.md)
 - [Newer writes starved an older one at a full log queue](replication/starved-resends.md)
 - [A write that only some replicas could log](replication/unequal-size-limits.md)
+- [An upgrade from 0.3.0 failed forwarded writes](replication/upgrade-fails-forwarded-writes.md)
 - [A resent write reported a dropped backlog as delivered](replication/watermark-past-dropped-backlog.md)
 - [A fence beside a frozen replica made QUORUM writes time out](replication/write-times-out-after-fence.md)
 
@@ -491,6 +495,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 ## Security
 
 - [One more byte retained the buffer of a large handshake frame](security/buffers-of-handshake-frames.md)
+- [A cut-off node denied what it had missed](security/cut-off-node-denies.md)
 - [A delayed role statement undoes a revocation](security/delayed-role-statement.md)
 - [A dropped superuser created itself again](security/dropped-role-changes-schema.md)
 - [A dropped role prepared statements and received events](security/dropped-role-prepares.md)
@@ -500,6 +505,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Any 401 response got the superuser's password](security/password-after-any-401.md)
 - [Password changes blocked logins](security/password-changes-block-logins.md)
 - [A TLS key that every user could read was accepted](security/public-tls-key.md)
+- [The connections of a recreated role refused every request](security/recreated-role-connections.md)
 - [A dropped role read and deleted through a paused or cut-off node](security/revocation-misses-a-node.md)
 - [A new cluster secret needed an outage](security/secret-change-needs-outage.md)
 - [A session outlived its password](security/session-outlives-password.md)
@@ -543,6 +549,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A former replica kept deleted rows](topology/former-replica-keeps-rows.md)
 - [The handover counted a resumed node that had copied nothing](topology/handover-counts-resumed-node.md)
 - [The handover took a dropped backlog for a delivered one](topology/handover-ignores-repair-marks.md)
+- [A suspended or removed node kept its clients](topology/inactive-node-keeps-clients.md)
 - [A join copied nothing for minutes](topology/join-flushes-per-span.md)
 - [A node without a link to the leader was not admitted](topology/join-without-leader-link.md)
 - [A keyspace without replicas could not get new ones](topology/keyspace-without-replicas.md)

@@ -196,6 +196,8 @@ void ClusterService::admit_peers() {
 void ClusterService::install_metadata(std::shared_ptr<const ClusterMetadata> metadata) {
   const auto previous = std::exchange(metadata_, std::move(metadata));
   metadata_changed_.notify_all();
+  request_refusal_->set_reason(RefusalReason::inactive_node, !metadata_->get_topology().is_active(
+                                                                 metadata_->get_local_node_id()));
   rpc_.set_min_protocol_version(get_min_protocol_version(metadata_->get_schema()));
   if (admits_peers_ && previous->get_topology().epoch != metadata_->get_topology().epoch) {
     admit_peers();

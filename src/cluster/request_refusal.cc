@@ -14,6 +14,10 @@ std::string_view describe_reason(RefusalReason reason) {
   switch (reason) {
     case RefusalReason::frozen_first_core:
       return "core 0 of this node does not respond, and its peers refuse its outdated metadata";
+    case RefusalReason::inactive_node:
+      return "the node is suspended or being removed";
+    case RefusalReason::planned_stop:
+      return "the node is draining";
   }
   std::unreachable();
 }

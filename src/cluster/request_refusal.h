@@ -12,6 +12,10 @@ namespace widecore::cluster {
 enum class RefusalReason : uint8_t {
   // Peers refuse this core's metadata, and core 0, which would update it, does not respond.
   frozen_first_core,
+  // The node is suspended or being removed, so its peers exchange no data with it.
+  inactive_node,
+  // The process is about to exit, which would lose the responses.
+  planned_stop,
 };
 
 // While a reason holds, a core refuses the requests of its clients, and those that other nodes
@@ -21,6 +25,9 @@ class RequestRefusal {
   void set_reason(RefusalReason reason, bool holds) {
     const uint32_t bit = 1U << std::to_underlying(reason);
     reason_mask_ = holds ? reason_mask_ | bit : reason_mask_ & ~bit;
+  }
+  bool has_reason(RefusalReason reason) const {
+    return (reason_mask_ >> std::to_underlying(reason) & 1) != 0;
   }
   bool is_active() const { return reason_mask_ != 0; }
   // Requires is_active(). The error is not_ready, which CQL reports as IsBootstrapping.

@@ -61,7 +61,13 @@ Result<> check_login(const ExecutionServices& services, const Session& session) 
 Result<> authorize_session(const ExecutionServices& services, const Session& session,
                            const StatementPlan& plan) {
   if (!session.login) return {};
-  return authorize_statement(services.cluster.get_metadata()->get_schema(), *session.login, plan);
+  const Schema& schema = services.cluster.get_metadata()->get_schema();
+  Result<> status = authorize_statement(schema, *session.login, plan);
+  // This node may have missed a GRANT.
+  if (!status && find_login_role(schema, *session.login)) {
+    status.error().retry_action = RetryAction::refresh_schema;
+  }
+  return status;
 }
 
 OperationKind get_operation_kind(const StatementPlan& plan) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/partition_transform.h"
+
 namespace widecore {
 namespace {
 
@@ -61,6 +63,18 @@ TableChange classify_changes_since(const Schema& old_schema, const TableSchema& 
 const ColumnSchema* find_column_by_id(const TableSchema& table, ColumnId id) {
   const auto column = std::ranges::find(table.columns, id, &ColumnSchema::id);
   return column == table.columns.end() ? nullptr : &*column;
+}
+
+bool has_written_columns(const TableSchema& table, Bytes partition) {
+  bool has_columns = true;
+  const auto check_cell = [&](Cell& cell) {
+    has_columns &= find_column_by_id(table, cell.column_id) != nullptr;
+    return false;
+  };
+  transform_partition(parse_partition(partition),
+                      {check_cell, [](Tombstone tombstone) { return tombstone; },
+                       [](Liveness marker) { return marker; }});
+  return has_columns;
 }
 
 }  // namespace widecore

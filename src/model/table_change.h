@@ -27,4 +27,7 @@ TableChange classify_changes_since(const Schema& old_schema, const TableSchema& 
 // Returns nullptr if `table` has no such column.
 const ColumnSchema* find_column_by_id(const TableSchema& table, ColumnId id);
 
+// Whether `table` has the column of each cell in `partition`.
+bool has_written_columns(const TableSchema& table, Bytes partition);
+
 }  // namespace widecore

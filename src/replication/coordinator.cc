@@ -157,7 +157,7 @@ struct Coordinator::Components {
   MultiReadHandler multi_read_handler{rpc, directory, gate, local_replica, local_multi_reader};
 
   CounterLeader counter_leader{cluster, store, directory, local_replica, planner, reads, writes};
-  IncrementRouter increments{rpc, directory, gate, planner, hot_keys, counter_leader};
+  IncrementRouter increments{cluster, directory, gate, planner, hot_keys, counter_leader};
 
   const CatchUpDependencies catch_up_dependencies{options, rpc,       cluster,    store,
                                                   metrics, directory, deliveries, local_replica};
@@ -323,6 +323,10 @@ Task<> Coordinator::hand_over_reads(Duration duration) {
   co_await sleep_for(kSampleDuration);
   if (count_reads() - initial_count < kMinReadCount) co_return;
   co_await components_->local_score.hand_over_reads(duration);
+}
+
+Task<> Coordinator::drain_forwarded_requests(MonotonicTime deadline) {
+  return components_->forwarding_handler.drain_requests(deadline);
 }
 
 void Coordinator::set_miss_limit_function(std::function<size_t()> function) {

@@ -111,6 +111,8 @@ class Coordinator {
   const PurgeHooks& get_purge_hooks() const;
   // See LocalScore::hand_over_reads(). A core that serves few reads returns at once.
   Task<> hand_over_reads(Duration duration);
+  // Refuses all further forwarded requests, and waits for the increments among the earlier ones.
+  Task<> drain_forwarded_requests(MonotonicTime deadline);
   // `function` returns how many cache misses may wait for the disk before the core sheds them.
   void set_miss_limit_function(std::function<size_t()> function);
   // The cache misses of this node's requests that wait for room at this core's disk.

@@ -1,5 +1,7 @@
 #include "replication/forwarding_handler.h"
 
+#include "model/features.h"
+
 namespace widecore::replication {
 namespace {
 
@@ -115,7 +117,14 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload, bool 
       CO_RETURN_IF_ERROR(co_await forwarder_.forward_write(*map, mutation, options));
       co_return encode_outcome(Result<>());
     }
-    co_return encode_outcome(co_await writes_.coordinate_write(*map, mutation, options));
+    Result<> status = co_await writes_.coordinate_write(*map, mutation, options);
+    // Release 0.3.0 has no RetryAction, and asks another replica only after an RPC error.
+    if (!status && status.error().retry_action == RetryAction::resend &&
+        !status.error().may_be_applied() &&
+        get_min_protocol_version(cluster_.get_metadata()->get_schema()) < 7) [[unlikely]] {
+      co_return std::unexpected(std::move(status.error()));
+    }
+    co_return encode_outcome(status);
   }
   const ReadCommand command = read_read_command(reader);
   std::optional<ReadView> view;
@@ -142,9 +151,16 @@ Task<Result<ByteBuffer>> ForwardingHandler::execute_request(Bytes payload, bool 
   co_return response;
 }
 
+Task<> ForwardingHandler::drain_requests(MonotonicTime deadline) {
+  cluster_.get_request_refusal().set_reason(cluster::RefusalReason::planned_stop, true);
+  std::ignore = co_await unfinished_increments_.wait_until(deadline);
+}
+
 Task<> ForwardingHandler::serve_request(rpc::Responder responder, ByteBuffer payload,
                                         bool is_increment, Semaphore::Permit /*permit*/) {
+  if (is_increment) unfinished_increments_.add_pending();
   const Result<ByteBuffer> response = co_await execute_request(payload, is_increment);
+  if (is_increment) unfinished_increments_.mark_done();
   if (!response) co_return responder.send_error(response.error());
   // Only a read has a large successful outcome, so no applied write is refused.
   const bool is_success =

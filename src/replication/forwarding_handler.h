@@ -16,6 +16,9 @@ class ForwardingHandler {
                     const LocalReplica& local_replica, Forwarder& forwarder,
                     WriteCoordinator& writes, ReadCoordinator& reads, IncrementRouter& increments);
 
+  // See Coordinator::drain_forwarded_requests().
+  Task<> drain_requests(MonotonicTime deadline);
+
  private:
   Task<Result<std::shared_ptr<const ReplicaMap>>> find_replica_map(const PartitionKey& key,
                                                                    const ForwardedRequest& request);
@@ -31,6 +34,7 @@ class ForwardingHandler {
   WriteCoordinator& writes_;
   ReadCoordinator& reads_;
   IncrementRouter& increments_;
+  WaitGroup unfinished_increments_;
 };
 
 }  // namespace widecore::replication

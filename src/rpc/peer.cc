@@ -122,6 +122,7 @@ void Peer::detach_connection(const Connection& connection, const Error& reason) 
     log_warning("rejected {}", reason.message);
   }
   connect_error_ = reason;
+  connect_error_.outcome = WriteOutcome::not_applied;  // It is for calls that are not sent.
   reconnect_delay_ = std::clamp(2 * reconnect_delay_, context_.options.min_reconnect_delay,
                                 context_.options.max_reconnect_delay);
   reconnect_time_ = get_monotonic_time() + reconnect_delay_;

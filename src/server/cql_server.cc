@@ -1,5 +1,7 @@
 #include "server/cql_server.h"
 
+#include "cluster/cluster_service.h"
+#include "cluster/request_refusal.h"
 #include "cql/execution/pause_detector.h"
 #include "server/connection/cql_connection.h"
 #include "server/node_security.h"
@@ -12,6 +14,7 @@ constexpr Duration kOutputPollInterval = 1ms;
 // time falls to 0 in kMaxCloseDelay.
 constexpr Duration kCloseIdleTime = 20ms;
 constexpr Duration kMaxCloseDelay = 1s;
+constexpr Duration kInactivePollInterval = 100ms;
 
 }  // namespace
 
@@ -23,6 +26,11 @@ CqlServer::CqlServer(cql::QueryProcessor& processor, cluster::ClusterService& cl
   services_.pause_detector.set_pause_handler([this](MonotonicTime start_time) {
     for (CqlConnection* connection : connections_) {
       connection->get_arrival_tracker().record_pause(start_time);
+    }
+  });
+  cluster.add_metadata_listener([this](const auto&, const auto&) {
+    if (is_node_inactive() && !std::exchange(is_closing_connections_, true)) {
+      spawn(SchedulingClass::system, close_connections_while_inactive());
     }
   });
   register_metric_function("widecore_cql_connections", "Open CQL connections.",
@@ -37,7 +45,7 @@ CqlServer::CqlServer(cql::QueryProcessor& processor, cluster::ClusterService& cl
 Task<> CqlServer::serve_connection(AcceptedConnection accepted, const PendingLogin& pending_login) {
   Result<Socket> socket = co_await open_server_socket(std::move(accepted), services_.options.tls);
   if (!socket) services_.metrics.protocol_errors.increment();
-  if (!socket || services_.refusal_scope != RefusalScope::none) co_return;
+  if (!socket || services_.refusal_scope != RefusalScope::none || is_node_inactive()) co_return;
   CqlConnection connection(services_, datagrams_, std::move(*socket));
   connection.index_in_server = connections_.size();
   connections_.push_back(&connection);
@@ -62,18 +70,35 @@ void CqlServer::publish_event(const protocol::ServerEvent& event) {
   for (CqlConnection* connection : connections_) connection->send_event(event);
 }
 
+bool CqlServer::is_node_inactive() const {
+  return services_.cluster.get_request_refusal().has_reason(cluster::RefusalReason::inactive_node);
+}
+
+// Some drivers do not retry IsBootstrapping, and all keep sending to a node that has connections.
+Task<> CqlServer::close_connections_while_inactive() {
+  const MonotonicTime start = get_monotonic_time();
+  do {
+    co_await sleep_for(kInactivePollInterval);
+  } while (is_node_inactive() && continue_draining(get_monotonic_time() - start));
+  is_closing_connections_ = false;
+}
+
+bool CqlServer::continue_draining(Duration elapsed) {
+  const double progress = to_seconds(elapsed) / to_seconds(kMaxCloseDelay);
+  bool should_wait = false;
+  for (CqlConnection* connection : connections_) {
+    should_wait |= connection->continue_draining(
+        std::chrono::duration_cast<Duration>(kCloseIdleTime * (1 - progress)));
+  }
+  return should_wait;
+}
+
 Task<> CqlServer::drain_requests(MonotonicTime deadline) {
   services_.refusal_scope = std::max(services_.refusal_scope, RefusalScope::retrying_clients);
   const MonotonicTime start = get_monotonic_time();
   const MonotonicTime close_deadline = std::min(deadline, start + 2 * kMaxCloseDelay);
   while (get_monotonic_time() < close_deadline) {
-    const double progress = to_seconds(get_monotonic_time() - start) / to_seconds(kMaxCloseDelay);
-    bool should_wait = false;
-    for (CqlConnection* connection : connections_) {
-      should_wait |= connection->continue_draining(
-          std::chrono::duration_cast<Duration>(kCloseIdleTime * (1 - progress)));
-    }
-    if (!should_wait) break;
+    if (!continue_draining(get_monotonic_time() - start)) break;
     co_await sleep_for(kOutputPollInterval);
   }
   services_.refusal_scope = RefusalScope::all_clients;

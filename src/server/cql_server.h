@@ -36,9 +36,16 @@ class CqlServer {
   Task<> close_connections(MonotonicTime deadline);
 
  private:
+  // Whether the node is suspended or being removed. It then accepts no connections.
+  bool is_node_inactive() const;
+  Task<> close_connections_while_inactive();
+  // See CqlConnection::continue_draining(). `elapsed` is the time since the first call.
+  bool continue_draining(Duration elapsed);
+
   RequestServices services_;
   DatagramServer datagrams_;
   std::vector<CqlConnection*> connections_;  // Each connection knows its index.
+  bool is_closing_connections_ = false;
 };
 
 }  // namespace widecore::server

@@ -601,7 +601,10 @@ Task<> Node::drain() {
   co_await run_on_all_cores([&, duration = configuration_.drain_timeout_ms / 2] {
     return get_services().coordinator->hand_over_reads(duration);
   });
+  const MonotonicTime deadline = get_monotonic_time() + configuration_.drain_timeout_ms;
   co_await drain_requests();
+  co_await run_on_all_cores(
+      [&] { return get_services().coordinator->drain_forwarded_requests(deadline); });
   co_await get_services().recovery->prepare_stop();
   co_await get_services().cluster->announce_liveness(cluster::Liveness::down);
   co_await run_on_all_cores([&] { return get_services().store->save_cache_keys(); });

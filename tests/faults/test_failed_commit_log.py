@@ -1,4 +1,4 @@
-"""Open bugs: one node's filesystem fails, and so do requests that have a healthy quorum."""
+"""One node's filesystem fails, which must not fail the requests that have a healthy quorum."""
 
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -7,7 +7,7 @@ import pytest
 
 from faults.injection import IS_IN_USER_NAMESPACE, abort_filesystem, move_to_small_filesystem
 from harness.cluster import ClusterOptions, LocalCluster, wait_for_voters
-from harness.known_issues import assert_promise_within, expect_failure
+from harness.known_issues import assert_promise_within
 from harness.queries import (
     LONG_TIMEOUTS,
     create_tables,
@@ -49,7 +49,6 @@ def test_increments_continue_after_the_log_of_their_leader_fails(
     )
 
 
-@expect_failure("a node that has suspended itself keeps its clients")
 def test_node_with_a_read_only_disk_serves_or_refuses_connections(
     start_nodes: Callable[[int], LocalCluster],
 ) -> None:

@@ -1,4 +1,4 @@
-"""Open bugs: a node that is late, cut off or being removed fails requests that others can serve."""
+"""A node that is late, cut off or being removed must not fail requests that others can serve."""
 
 import subprocess
 from collections.abc import Callable
@@ -9,7 +9,7 @@ import pytest
 from faults.injection import block_links, list_links_between, pause_node
 from harness.certificates import write_secret
 from harness.cluster import BINARY, ClusterOptions, LocalCluster, Node, wait_for_voters, wait_until
-from harness.frames import RawConnection
+from harness.frames import Opcode, RawConnection
 from harness.known_issues import assert_promise, assert_promise_within, expect_failure
 from harness.queries import (
     LONG_TIMEOUTS,
@@ -26,6 +26,7 @@ pytestmark = pytest.mark.usefixtures("private_namespaces")
 
 WRITE_TIMEOUT_ERROR = "0x1100"
 UNAUTHORIZED_ERROR = "0x2100"
+IS_BOOTSTRAPPING_CODE = 0x1002
 
 
 def begin_removal(observer: Node, node: Node) -> None:
@@ -54,7 +55,6 @@ def begin_removal(observer: Node, node: Node) -> None:
     wait_until(try_removal, "the removal has begun", timeout_s=120, interval_s=0.5)
 
 
-@expect_failure("a node drains only when its removal has ended")
 def test_node_that_returns_during_its_removal_times_out_no_writes(
     start_cluster: StartCluster,
 ) -> None:
@@ -114,7 +114,6 @@ def test_late_key_omits_no_large_partition(start_cluster: StartCluster) -> None:
     assert_promise(row_counts[-1] == 100, f"the query returns {row_counts[-1]} of 100 rows")
 
 
-@expect_failure("a node checks permissions by its own schema, even without a majority")
 def test_cut_off_node_does_not_deny_a_granted_permission(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
@@ -148,3 +147,15 @@ def test_cut_off_node_does_not_deny_a_granted_permission(
                 lambda: UNAUTHORIZED_ERROR not in str(list_errors(reader, [query])),
                 "the node answers Unauthorized, which no client retries elsewhere",
             )
+            execute_statement(
+                majority_admin, "CREATE ROLE IF NOT EXISTS s WITH PASSWORD = 'p' AND LOGIN = true"
+            )
+
+            def is_login_refused() -> bool:
+                with RawConnection(node.address) as connection:
+                    connection.send_startup(Opcode.AUTHENTICATE)
+                    reply = connection.send_credentials("s", "p")
+                assert reply.opcode == Opcode.ERROR
+                return int.from_bytes(reply.body[:4]) == IS_BOOTSTRAPPING_CODE
+
+            wait_until(is_login_refused, "the node leaves the login to another node")

@@ -1,4 +1,4 @@
-"""Certificate reloads, and open bugs in TLS alerts and the connections of dropped roles."""
+"""Certificate reloads, the connections of dropped roles, and an open bug in TLS alerts."""
 
 import os
 import ssl
@@ -100,7 +100,6 @@ def test_oversized_record_header_gets_record_overflow(tmp_path: Path) -> None:
         assert_promise("RECORD_OVERFLOW" in str(error.value), f"the client gets: {error.value}")
 
 
-@expect_failure("the connection of a dropped role stays open, and keeps the old role id")
 def test_connection_of_a_recreated_role_works_or_is_closed(
     start_cluster: Callable[[ClusterOptions], LocalCluster], tmp_path: Path
 ) -> None:

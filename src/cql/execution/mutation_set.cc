@@ -7,7 +7,6 @@
 #include "cql/execution/counter_deletion.h"
 #include "model/legacy_keys.h"
 #include "model/merge.h"
-#include "model/partition_transform.h"
 #include "model/table_change.h"
 #include "model/table_options.h"
 #include "replication/coordinator.h"
@@ -93,17 +92,7 @@ bool may_evaluate_differently(TableSchema source, const TableSchema& target,
          (writes_all_columns && source.next_column_id != target.next_column_id);
 }
 
-bool has_written_columns(const TableSchema& table, Bytes partition) {
-  bool has_columns = true;
-  const auto check_cell = [&](Cell& cell) {
-    has_columns &= find_column_by_id(table, cell.column_id) != nullptr;
-    return false;
-  };
-  transform_partition(parse_partition(partition),
-                      {check_cell, [](Tombstone tombstone) { return tombstone; },
-                       [](Liveness marker) { return marker; }});
-  return has_columns;
-}
+Task<Result<>> skip_write() { co_return {}; }
 
 }  // namespace
 
@@ -282,15 +271,25 @@ Task<Result<>> MutationSet::recover_from_failure(Error error) {
     error.message += "; other parts of the request may be applied";
   }
   error.merge_outcome(outcome_);
-  if (options_.is_increment && error.may_be_applied()) error.retry_action = RetryAction::none;
+  const bool has_applied_deltas = options_.is_increment && error.may_be_applied();
+  // Only the partitions whose deltas were certainly not applied can be written again.
+  if (has_applied_deltas &&
+      (progress_.empty() || std::ranges::count(progress_, Progress::unknown) != 0)) {
+    error.retry_action = RetryAction::none;
+  }
   if (error.retry_action != RetryAction::replan) co_return std::unexpected(std::move(error));
   if (!co_await services_.cluster.wait_for_epoch(options_.schema_epoch + 1, options_.deadline)) {
     co_return std::unexpected(
         Error{ErrorCode::timeout, std::move(error.message), error.replicas, error.outcome});
   }
   if (!error.may_be_applied()) co_return std::unexpected(std::move(error));
-  const bool can_replan =
-      std::ranges::all_of(mutations_, std::bind_front(&MutationSet::is_table_retired, this));
+  const auto is_retired = std::bind_front(&MutationSet::is_table_retired, this);
+  if (has_applied_deltas) {
+    if (std::ranges::none_of(mutations_, is_retired) && co_await convert_mutations()) co_return {};
+    error.retry_action = RetryAction::none;
+    co_return std::unexpected(std::move(error));
+  }
+  const bool can_replan = std::ranges::all_of(mutations_, is_retired);
   const Result<> conversion = co_await convert_mutations();
   if (conversion) co_return conversion;
   if (can_replan || try_list_applied_tables()) co_return std::unexpected(std::move(error));
@@ -434,7 +433,11 @@ Task<Result<>> MutationSet::write_all_mutations(replication::RequestOptions opti
     std::vector<replication::RequestTrace> traces(group.size());
     writes.reserve(traces.size());
     for (size_t index = 0; index < traces.size(); ++index) {
-      writes.push_back(write_mutation(rest[index], options, traces[index]));
+      const bool has_applied_deltas =
+          options.is_increment &&
+          progress_[mutations_.size() - rest.size() + index] == Progress::applied;
+      writes.push_back(has_applied_deltas ? skip_write()
+                                          : write_mutation(rest[index], options, traces[index]));
     }
     std::vector<Result<>> results = co_await when_all(std::move(writes));
     trace_.add_concurrent_parts(traces);

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
+#include "model/table_change.h"
 #include "model/timestamp_floors.h"
 #include "runtime/process.h"
 #include "runtime/unix_time.h"
@@ -54,6 +55,13 @@ ConsistencyLevel select_read_level(ConsistencyLevel write_level) {
   const bool counts_replicas =
       write_level <= ConsistencyLevel::three || write_level == ConsistencyLevel::local_one;
   return counts_replicas ? ConsistencyLevel::local_quorum : write_level;
+}
+
+// Whether `partition`, which was made for `source`, is the same write under `target`.
+bool has_same_meaning(const TableSchema& source, const TableSchema* target, Bytes partition) {
+  return target != nullptr && classify_table_change(source, *target) < TableChange::redefinition &&
+         source.legacy_key_stage == target->legacy_key_stage &&
+         has_written_columns(*target, partition);
 }
 
 }  // namespace
@@ -260,6 +268,7 @@ Task<Result<>> CounterLeader::try_round(const PartitionId& partition_id, Token t
   RequestOptions options = batch.options;
   // The horizon must be from before the read.
   CO_RETURN_IF_ERROR(find_replica_map(key));
+  const auto metadata = cluster_.get_metadata();  // It owns `table`.
   const TableSchema* const table = directory_.find_table(key.table_id);
   const CounterSet::TimestampBounds bounds =
       get_timestamp_bounds(*table, key.token, options.creation_time);
@@ -286,7 +295,11 @@ Task<Result<>> CounterLeader::try_round(const PartitionId& partition_id, Token t
   options.requires_local_replica = true;
   batch.has_started_write = true;
   record_unsynced_lineage_writes(++unsynced_write_count_);
-  CO_RETURN_IF_ERROR(co_await writes_.coordinate_write(*map, {key, partition}, options));
+  if (Result<> status = co_await writes_.coordinate_write(*map, {key, partition}, options);
+      !status) {
+    CO_RETURN_IF_ERROR(
+        co_await resend_totals(*table, {key, partition}, options, std::move(status.error())));
+  }
   if (std::optional<SharedRowSet> row_set = counters.take_shared_row_set()) {
     shared_row_sets_.store_row_set(partition_id, std::move(*row_set));
   }
@@ -295,6 +308,25 @@ Task<Result<>> CounterLeader::try_round(const PartitionId& partition_id, Token t
     spawn(run_fold(partition_id, token, std::move(keys), writer, options));
   }
   co_return {};
+}
+
+// The sender cannot repeat deltas that may be applied, but totals are idempotent. They keep their
+// creation time, so the cutoffs of a raised floor treat them like the copy that catch-up delivers.
+Task<Result<>> CounterLeader::resend_totals(const TableSchema& table, Mutation totals,
+                                            RequestOptions options, Error error) {
+  while (error.code == ErrorCode::stale_metadata && error.may_be_applied() &&
+         co_await cluster_.wait_for_epoch(options.schema_epoch + 1, options.deadline) &&
+         co_await cluster_.wait_for_table_release(table.table_id, options.deadline)) {
+    const auto map = find_replica_map(totals.key);
+    if (!map || !has_same_meaning(table, directory_.find_table(table.table_id), totals.partition))
+      break;
+    options.schema_epoch = cluster_.get_metadata()->get_epoch();
+    Result<> status = co_await writes_.coordinate_write(**map, totals, options);
+    if (status) co_return status;
+    status.error().merge_outcome(error.outcome);
+    error = std::move(status.error());
+  }
+  co_return std::unexpected(std::move(error));
 }
 
 bool CounterLeader::can_start_fold(const ReplicaMap& replica_map, const PartitionKey& key) {

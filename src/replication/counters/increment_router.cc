@@ -1,9 +1,13 @@
 #include "replication/counters/increment_router.h"
 
+#include "model/features.h"
 #include "replication/messages/forwarded_request.h"
 
 namespace widecore::replication {
 namespace {
+
+// Longer than the news of a planned stop takes to reach all nodes.
+constexpr Duration kAvoidanceDuration = 2s;
 
 // Whether a leader has applied nothing, for a reason that another one may not have.
 bool can_try_next_replica(const Result<>& status) {
@@ -31,8 +35,8 @@ Task<Result<>> IncrementRouter::route_deltas(const ReplicaMap& replica_map, Muta
   CO_RETURN_IF_ERROR(
       planner_.plan_request(replica_map, mutation.key, options, Operation::write, plan));
   ReplicaPlan targets = make_forwarding_plan(replica_map, plan, mutation.key.token);
-  const auto get_cost = [](const PlannedReplica& target) {
-    return std::pair(!target.is_in_local_datacenter, target.is_behind);
+  const auto get_cost = [this](const PlannedReplica& target) {
+    return std::tuple(should_avoid(target.node), !target.is_in_local_datacenter, target.is_behind);
   };
   while (!targets.replicas.empty()) {
     auto* const best = std::ranges::min_element(targets.replicas, {}, get_cost);
@@ -54,6 +58,12 @@ Task<Result<>> IncrementRouter::accept_deltas(const ReplicaMap& replica_map, Mut
   return leader_.apply_deltas(mutation, options);
 }
 
+bool IncrementRouter::should_avoid(NodeId node) const {
+  const auto entry = refusal_times_.find(node);
+  return !cluster_.is_node_up(node) ||
+         (entry != refusal_times_.end() && get_cached_time() < entry->second + kAvoidanceDuration);
+}
+
 Task<Result<>> IncrementRouter::send_deltas(const PlannedReplica& target,
                                             const ReplicaMap& replica_map, Mutation mutation,
                                             RequestOptions options) {
@@ -67,9 +77,15 @@ Task<Result<>> IncrementRouter::send_deltas(const PlannedReplica& target,
                                  .placement_version = replica_map.get_version(),
                                  .operation = encoded,
                                  .schema_epoch = options.schema_epoch};
-  Result<ByteBuffer> response = co_await rpc_.call_raw(
-      *target.replica->get_remote_endpoint(), kIncrementVerb, serialize(request), options.deadline);
+  rpc::Verb verb = kIncrementVerb;
+  if (get_min_protocol_version(cluster_.get_metadata()->get_schema()) < 8) {
+    verb.lane = rpc::Lane::foreground;
+  }
+  Result<ByteBuffer> response = co_await cluster_.get_rpc().call_raw(
+      *target.replica->get_remote_endpoint(), verb, serialize(request), options.deadline);
   if (!response) {
+    if (response.error().code == ErrorCode::not_ready)
+      refusal_times_[target.node] = get_cached_time();
     gate_.follow_refusal(*target.replica, response.error());
     co_return std::unexpected(std::move(response.error()));
   }

@@ -9,9 +9,9 @@ namespace widecore::replication {
 // explicit refusal. The contracts are those of Coordinator::write(). One instance per core.
 class IncrementRouter {
  public:
-  IncrementRouter(rpc::RpcService& rpc, ReplicaDirectory& directory, RequestGate& gate,
+  IncrementRouter(cluster::ClusterService& cluster, ReplicaDirectory& directory, RequestGate& gate,
                   RequestPlanner& planner, HotKeyMonitor& hot_keys, CounterLeader& leader)
-      : rpc_(rpc),
+      : cluster_(cluster),
         directory_(directory),
         gate_(gate),
         planner_(planner),
@@ -26,15 +26,18 @@ class IncrementRouter {
                                RequestOptions options);
 
  private:
+  // Whether `node` may be about to exit, which would leave the outcome of an increment unknown.
+  bool should_avoid(NodeId node) const;
   Task<Result<>> send_deltas(const PlannedReplica& target, const ReplicaMap& replica_map,
                              Mutation mutation, RequestOptions options);
 
-  rpc::RpcService& rpc_;
+  cluster::ClusterService& cluster_;
   ReplicaDirectory& directory_;
   RequestGate& gate_;
   RequestPlanner& planner_;
   HotKeyMonitor& hot_keys_;
   CounterLeader& leader_;
+  std::map<NodeId, MonotonicTime> refusal_times_;
 };
 
 }  // namespace widecore::replication

@@ -11,7 +11,7 @@
 namespace widecore::replication {
 
 // Like kForwardVerb, for a write with RequestOptions::is_increment. It requires Feature::counters.
-inline constexpr rpc::Verb kIncrementVerb{250, rpc::Lane::foreground, SchedulingClass::write};
+inline constexpr rpc::Verb kIncrementVerb{250, rpc::Lane::increment, SchedulingClass::write};
 
 // The payload of kForwardVerb and kIncrementVerb.
 struct ForwardedRequest {

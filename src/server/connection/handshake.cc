@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_service.h"
+#include "cluster/membership/reachability.h"
 #include "cql/statement_id.h"
 #include "runtime/unix_time.h"
 #include "security/secrets.h"
@@ -48,9 +49,17 @@ Result<> Handshake::handle_message(const protocol::FrameHeader& header, Bytes me
 Task<Result<>> Handshake::complete_login(int16_t stream, Authenticator::Attempt& attempt) {
   const protocol::Credentials credentials = *std::exchange(credentials_, std::nullopt);
   const std::string& name = credentials.username;
-  CO_ASSIGN_OR_RETURN(const Role role, co_await authenticator_->authenticate_role(
-                                           cluster_.get_metadata()->share_schema(), name,
-                                           credentials.password, attempt));
+  const Result<Role> login = co_await authenticator_->authenticate_role(
+      cluster_.get_metadata()->share_schema(), name, credentials.password, attempt);
+  // Clients try no other node after BadCredentials. A login must not wait for the voters.
+  if (!login && login.error().code == ErrorCode::unauthorized && name != kBuiltInRoleName &&
+      !cluster::is_in_majority(cluster_)) {
+    co_return make_error(
+        ErrorCode::not_ready,
+        "{} (the roles may be outdated: this node reaches no majority of the cluster)",
+        login.error().message);
+  }
+  CO_ASSIGN_OR_RETURN(const Role role, login);
   password_hash_ = role.password_hash;
   if (name != kBuiltInRoleName) session_.login = cql::RoleLogin{name, role.id, role.password_hash};
   phase_ = Phase::complete;
@@ -63,15 +72,16 @@ Result<> Handshake::check_password() const {
   if (session_.login) {
     // The statements of a dropped role are refused by their authorization.
     const Role* role = cluster_.get_metadata()->get_schema().find_role(session_.login->name);
-    if (role == nullptr || role->id != session_.login->role_id ||
-        role->password_hash == password_hash_) {
+    if (role == nullptr ||
+        (role->id == session_.login->role_id && role->password_hash == password_hash_)) {
       return {};
     }
   } else if (authenticator_->get_built_in_role_hash() == password_hash_) {
     return {};
   }
   return make_error(ErrorCode::unauthorized,
-                    "the password of this connection's role has changed; log in again");
+                    "the password of this connection's role has changed, or the role was created "
+                    "again; log in again");
 }
 
 cql::ClientInfo Handshake::describe_client() const {

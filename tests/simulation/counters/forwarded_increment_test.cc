@@ -1,0 +1,143 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "client/result_set.h"
+#include "cluster/cluster_service.h"
+#include "protocol/request.h"
+#include "simulation/framework/direct_request.h"
+#include "simulation/framework/simulated_cluster.h"
+#include "support/coroutine_test.h"
+
+namespace widecore::simulation {
+namespace {
+
+// Clients keep incrementing through one node of five, which forwards the keys that it lacks.
+// Planned operations must fail none of those requests.
+class ForwardedIncrementTest : public testing::Test {
+ protected:
+  static constexpr size_t kCoordinator = 4;
+  static constexpr int kClientCount = 16;
+  static constexpr int kKeyCount = 100;
+
+  void SetUp() override {
+    cluster.start_all_nodes();
+    wait_for_all_nodes();
+    ASSERT_OK(
+        execute_query("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', "
+                      "'replication_factor': 3}"));
+    ASSERT_OK(execute_query("CREATE TABLE ks.t (k int PRIMARY KEY, total counter)"));
+    simulation.run_for(1s);
+  }
+
+  void wait_for_all_nodes() {
+    const auto is_ready = [&](size_t node) {
+      return cluster.has_recovered(node) && cluster.is_up_everywhere(node);
+    };
+    ASSERT_TRUE(simulation.run_until(
+        [&] { return std::ranges::all_of(cluster.list_active_nodes(), is_ready); }, 2min));
+  }
+
+  Task<DirectReply> send_query(size_t node, std::string_view text) {
+    ByteBuffer frame;
+    protocol::append_request_frame(
+        frame, 0, protocol::QueryRequest{text, {.consistency = ConsistencyLevel::quorum}});
+    return send_direct_request(cluster.get_machine(node).get_address(), std::move(frame), 30s);
+  }
+  Result<ByteBuffer> execute_query(std::string_view text) {
+    return simulation.run_task(cluster.get_client_machine(), [&] { return send_query(0, text); })
+        .message;
+  }
+
+  // Each request increments `partition_count` partitions.
+  Task<> run_client(int partition_count) {
+    ++running_client_count;
+    while (!is_stopping) {
+      std::string text = "BEGIN COUNTER BATCH ";
+      for (int index = 0; index < partition_count; ++index) {
+        text += fmt::format("UPDATE ks.t SET total += 1 WHERE k = {}; ", next_key++ % kKeyCount);
+      }
+      text += "APPLY BATCH";
+      const DirectReply reply = co_await send_query(kCoordinator, text);
+      if (reply.message) {
+        expected_total += partition_count;
+      } else {
+        errors.push_back(reply.message.error().message);
+      }
+    }
+    --running_client_count;
+  }
+
+  void start_clients(int partition_count = 1) {
+    simulation.run_task(cluster.get_client_machine(), [&] {
+      for (int index = 0; index < kClientCount; ++index) spawn(run_client(partition_count));
+    });
+    simulation.run_for(100ms);
+  }
+
+  void TearDown() override {
+    is_stopping = true;
+    ASSERT_TRUE(simulation.run_until([&] { return running_client_count == 0; }, 1min));
+    EXPECT_THAT(errors, testing::IsEmpty());
+    EXPECT_GT(expected_total, 0);
+    Result<ByteBuffer> reply = execute_query("SELECT sum(total) FROM ks.t");
+    ASSERT_OK(reply);
+    const client::ResultSet rows = client::ResultSet::decode(std::move(*reply)).value();
+    EXPECT_EQ(client::decode_integer<int64_t>(rows.get_row(0)[0]), expected_total);
+  }
+
+  void add_and_drop_columns() {
+    for (int index = 0; index < 5; ++index) {
+      ASSERT_OK(execute_query(fmt::format("ALTER TABLE ks.t ADD c{} counter", index)));
+      simulation.run_for(50ms);
+      ASSERT_OK(execute_query(fmt::format("ALTER TABLE ks.t DROP c{}", index)));
+      simulation.run_for(50ms);
+    }
+  }
+
+  Simulation simulation{1};
+  const Settings settings{.core_counts = std::vector<uint32_t>(5, 1),
+                          .storage_memory_percent = 2,
+                          .max_disk_latency = 2ms,
+                          .request_timeout = 2s};
+  SimulatedCluster cluster{simulation, settings};
+  bool is_stopping = false;
+  int running_client_count = 0;
+  int next_key = 0;
+  int64_t expected_total = 0;
+  std::vector<std::string> errors;
+};
+
+TEST_F(ForwardedIncrementTest, SurvivesPlannedRestarts) {
+  start_clients();
+  for (const size_t node : {0, 1, 2}) {
+    cluster.terminate_node(node);
+    ASSERT_TRUE(
+        simulation.run_until([&] { return !cluster.get_machine(node).is_running(); }, 1min));
+    simulation.run_for(200ms);
+    cluster.start_node(node);
+    ASSERT_NO_FATAL_FAILURE(wait_for_all_nodes());
+  }
+}
+
+TEST_F(ForwardedIncrementTest, SurvivesTheFencesOfATopologyChange) {
+  start_clients();
+  ASSERT_OK(
+      execute_query("ALTER KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', "
+                    "'replication_factor': 4}"));
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return !cluster.get_first_core(0).cluster->get_metadata()->get_topology().transition; },
+      1min));
+}
+
+TEST_F(ForwardedIncrementTest, SurvivesChangesOfOtherColumns) {
+  start_clients();
+  add_and_drop_columns();
+}
+
+TEST_F(ForwardedIncrementTest, BatchSurvivesChangesOfOtherColumns) {
+  start_clients(/*partition_count=*/7);
+  add_and_drop_columns();
+}
+
+}  // namespace
+}  // namespace widecore::simulation
