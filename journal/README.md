@@ -137,6 +137,7 @@ Later work may have replaced it. The [documentation](../README.md#documentation)
 - [Two runs of all scenarios](measurements/scenario-runs.md)
 - [Three questions on separate machines](measurements/separate-machines.md)
 - [Rates of 0.5.0](measurements/rates-of-0.5.0.md)
+- [What the fixes of memory, waits and full disks cost](measurements/cost-of-the-limits.md)
 - [Where the time goes](measurements/where-the-time-goes.md), and [in 0.5.0](measurements/where-the-time-goes-in-0.5.0.md)
 - [Batching and shedding on a packet-limited network](measurements/packet-limited-network.md)
 - [Whole-cluster simulation](measurements/simulation.md)
