@@ -395,6 +395,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Recovery discarded the last copies of writes at ONE](recovery/discard-loses-writes-at-one.md)
 - [A witness with a damaged or old disk verified a rolled-back one](recovery/damaged-witness-verifies-disk.md)
 - [A witness with an empty disk verified a rolled-back one](recovery/empty-witness-verifies-disk.md)
+- [After a power loss, a replica can log a few writes twice (open)](recovery/restart-stores-a-write-twice.md)
 - [A node exits once after a restore of a disk that an empty one had replaced](recovery/exit-of-a-copy-from-before-an-empty-disk.md)
 - [A run on a full disk made the next start count as a rollback](recovery/false-loss-after-full-disk-boot.md)
 - [Intact nodes declared a total loss after 32 restarts](recovery/false-loss-after-many-restarts.md)

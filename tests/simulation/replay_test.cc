@@ -50,6 +50,30 @@ TEST_P(RepeatedRestartTest, EachReplicaStoresAWriteOnceAndSendsItAtMostTwicePerP
   }
 }
 
+// A node loads the ids of its own pending writes only, and a peer's checkpoint can be older.
+TEST_P(RepeatedRestartTest, CheckpointDuringTheWritesCostsAtMostOneFurtherCopy) {
+  cluster.start_all_nodes();
+  simulation.run_for(3s);
+  ASSERT_OK(simulation.run_task(client, [&] { return workload.set_up(cluster.list_hosts()); }));
+  const uint64_t initial_record_count = count_log_records(0);
+  const Duration end_time = simulation.get_elapsed_time() + 5s;
+  while (simulation.get_elapsed_time() < end_time) {
+    ASSERT_TRUE(simulation.run_task(
+        client, [&] { return workload.access_all_partitions(ConsistencyLevel::all); }));
+  }
+  const uint64_t record_count = count_log_records(0);
+  const uint64_t write_count = record_count - initial_record_count;
+  for (int restart = 0; restart < 8; ++restart) {
+    for (size_t node = 0; node < node_count; ++node) cluster.get_machine(node).cut_power();
+    cluster.start_all_nodes();
+    simulation.run_for(800ms);
+    for (size_t node = 0; node < node_count; ++node) {
+      EXPECT_GE(count_log_records(node), record_count) << "restart " << restart;
+      EXPECT_LE(count_log_records(node), record_count + write_count) << "restart " << restart;
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(ReplicaCounts, RepeatedRestartTest, testing::Values(3, 5, 7));
 
 }  // namespace

@@ -189,6 +189,7 @@ class DiskClone {
 }  // namespace
 
 Result<> run_disk_clone(FaultInjector& faults, SimulatedCluster& cluster, size_t node) {
+  faults.record_clone(node);
   return DiskClone(faults, cluster, node).run_both_copies();
 }
 

@@ -128,8 +128,10 @@ Result<> FaultInjector::restart_exited_nodes() {
         superseded_nodes_.contains(node) && message.contains("another process has started as");
     if (is_superseded) superseded_nodes_.erase(node);
     // A node may leave while it is cloned. Its copy may then refuse to start for either reason.
-    const bool is_copy_of_former_member =
-        cluster_.is_non_member(node) && message.contains("is a copy of its data directory");
+    const bool is_copy_of_former_member = cloned_nodes_.contains(node) &&
+                                          cluster_.is_non_member(node) &&
+                                          !cluster_.list_removed_ids(node).empty() &&
+                                          message.contains("is a copy of its data directory");
     const bool is_refused = settings_.has_topology_changes() &&
                             (is_topology_refusal(message) || is_copy_of_former_member);
     if (exit_status != 0 && !nodes_with_disk_errors_.contains(node) && !is_refused &&

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "replication/catch_up/cursor_file.h"
+#include "runtime/position_file.h"
 #include "simulation/fixtures/safety_fixture.h"
 
 namespace widecore::replication {
@@ -530,6 +531,20 @@ TEST_F(WitnessTest, NodeThatRestartsAloneServesReadsAtOne) {
   EXPECT_THAT(get_wait_reason(kRestarted), HasSubstr("10.0.0.3:7000 is down"));
   accept_data_loss(kRestarted);
   EXPECT_TRUE(can_read());
+}
+
+// The process may have acted on that metadata, and no peer can supply it now.
+TEST_F(WitnessTest, MissingUnsavedMetadataInvalidatesThePositionFile) {
+  for (const size_t index : {kHolder, kThird}) machines_[index]->kill_process();
+  const auto restart_and_check_verification = [&] {
+    restart_process(kRestarted);
+    simulation_.run_for(40s);
+    return first_cores_[kRestarted]->recovery->get_status().is_verified;
+  };
+  ASSERT_TRUE(restart_and_check_verification());
+  const uint64_t epoch = get_metadata(kRestarted)->get_epoch().get_value();
+  simulation_.run_task(*machines_[kRestarted], [&] { record_unsaved_metadata_epoch(epoch + 1); });
+  EXPECT_FALSE(restart_and_check_verification());
 }
 
 using PartialVerificationTest = SafetyFixture;
