@@ -1,13 +1,18 @@
-# A restarted node waits for a frozen source of dropped writes
+# A restarted node waited for an unreachable source of dropped writes
 
-**Found by** an independent model that tested the core. It is open.
+**Found by** an independent model that tested the core.
 
-**Symptom.** A node's backlog was dropped. It restarted, and one source froze or was cut off during the pull. `QUORUM` reads failed for 15 to 23 s, although the
-source was marked down after about 3.5 s.
+**Symptom.** A node's backlog was dropped. It rebooted, and one source froze during the pull. `QUORUM` reads failed for 15 to 23 s, although the
+source was marked down after about 3.5 s. Behind a broken link the source stayed up, and the node served no range until the link healed.
 
-**Cause.** `DiskVerifier::pull_dropped_writes` checks whether the source is up only between attempts, so a running attempt lasts until its requests time out.
+**Cause.** A pending pull blocks all reads. `DiskVerifier::pull_dropped_writes` checked whether the source was up only between attempts, and repeated them for ever after link failures.
 
-**No fix was implemented.** A pull cannot be cancelled. The verifier could stop waiting for it once the source is down, and treat it as failed. It would then
-have to rejoin that pull if the source returns, because abandoned pulls hold the two permits for repair steps of each core.
+**Fix.** The pull fails as soon as its source is down, or when a request after a failed attempt gets no answer. An attempt cannot be cancelled, so it continues, and the next pull joins it.
 
-**Test.** `DroppedBacklogWitnessTest.KnownIssuePullIsAwaitedAfterItsSourceIsDown` is the expected failure.
+**Why no write is missed.** A failed pull is an existing event: its witness stops counting, and `covers_span` decides from the others. An attempt that is joined began after a replay of
+the same witness in this process, and would have counted before too. After `accept-data-loss` a link failure does not end the pull, because no round would repeat it.
+
+**Still open.** With three replicas the source is a required witness. That wait is intended while it is down. Behind a broken link, a relay would need a repair from the source before
+the pull from the relay, and nothing reports that order. It was not built.
+
+**Tests.** `RedundantPullSourceTest.*`, `DroppedBacklogWitnessTest.RequiredSource*`, and the expected failure `DroppedBacklogWitnessTest.KnownIssue*`.

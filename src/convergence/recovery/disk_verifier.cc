@@ -258,21 +258,39 @@ Task<> DiskVerifier::run_pull(NodeId witness) {
 
 // A witness that has just answered may not be marked up yet, so the first attempts ignore that.
 Task<bool> DiskVerifier::pull_dropped_writes(NodeId witness) {
-  const auto pull = [witness](const RecoveryCore& core) {
-    return core.repair->pull_from_peer(witness);
-  };
   const MonotonicTime first_attempts_end = get_monotonic_time() + kPeerStartTimeout;
-  while (context_.get_cluster().is_node_up(witness) || get_monotonic_time() < first_attempts_end) {
-    if (co_await context_.purge.learn_from_peer(witness) &&
-        std::ranges::all_of(co_await context_.run_on_cores(pull),
-                            &Result<RepairSummary>::has_value)) {
-      co_return true;
+  const auto is_source_up = [&] {
+    return context_.get_cluster().is_node_up(witness) || get_monotonic_time() < first_attempts_end;
+  };
+  PullAttempt& attempt = pull_attempts_[witness];
+  while (is_source_up()) {
+    if (!attempt.is_running()) attempt.completion.spawn(attempt_pull(witness, attempt));
+    while (attempt.is_running()) {
+      if (!is_source_up()) co_return false;
+      co_await attempt.completion.wait_until(get_monotonic_time() + kMaxRetryDelay);
     }
+    if (attempt.has_succeeded) co_return true;
     const auto response = co_await context_.call_node(witness, ReplayWaitRequest{}, kFenceTimeout);
     if (!response && is_disk_failure(response.error())) break;
+    // After accept_loss(), no later round would ask this witness again.
+    if (!response && is_link_failure(response.error()) &&
+        get_monotonic_time() >= first_attempts_end &&
+        !machine_.get_state().evidence.is_loss_accepted) {
+      break;
+    }
     co_await sleep_for(kMaxRetryDelay);
   }
   co_return false;
+}
+
+Task<> DiskVerifier::attempt_pull(NodeId witness, PullAttempt& attempt) {
+  const auto pull = [witness](const RecoveryCore& core) {
+    return core.repair->pull_from_peer(witness);
+  };
+  attempt.has_succeeded = false;
+  if (!co_await context_.purge.learn_from_peer(witness)) co_return;
+  attempt.has_succeeded =
+      std::ranges::all_of(co_await context_.run_on_cores(pull), &Result<RepairSummary>::has_value);
 }
 
 Task<> DiskVerifier::publish_assessment() {

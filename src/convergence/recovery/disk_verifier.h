@@ -33,6 +33,14 @@ class DiskVerifier {
   bool awaits_only_down_replicas() const;
 
  private:
+  // An attempt cannot be cancelled. If it outlasts a failure of its source, the next pull joins it.
+  struct PullAttempt {
+    WaitGroup completion;
+    bool has_succeeded = false;
+
+    bool is_running() const { return completion.get_pending_count() != 0; }
+  };
+
   Task<> run_verification();
   // From then on, only a recorded loss restricts the node.
   bool is_verification_complete() const;
@@ -48,8 +56,9 @@ class DiskVerifier {
   // Compares the disk with what `source` has witnessed, once `relay` has delivered its writes.
   Task<Result<>> request_relayed_check(NodeId source, NodeId relay);
   Task<> run_pull(NodeId witness);
-  // Returns false if `witness` goes down or its disk fails.
+  // Returns false if `witness` goes down, its disk fails, or the link to it breaks.
   Task<bool> pull_dropped_writes(NodeId witness);
+  Task<> attempt_pull(NodeId witness, PullAttempt& attempt);
   // Call after each event of the state machine.
   Task<> publish_assessment();
   std::string describe_missing_replicas() const;
@@ -63,6 +72,7 @@ class DiskVerifier {
   // The metadata epoch and the state from which `assessment_` was computed.
   std::optional<std::pair<MetadataEpoch, VerificationStateMachine::State>> assessed_state_;
   std::set<NodeId> running_pulls_;
+  std::map<NodeId, PullAttempt> pull_attempts_;
   // Why a reachable witness has not answered its last request.
   std::map<NodeId, std::string> delay_reasons_;
   Event first_round_completion_;

@@ -12,7 +12,9 @@ constexpr size_t kFaulty = 2;
 class WitnessAvailabilityTest : public SafetyFixture {
  protected:
   void start_with_data(uint32_t faulty_core_count = 1) {
-    start_cluster({1, 1, faulty_core_count});
+    std::vector<uint32_t> core_counts(replication_.replication_factor, 1);
+    core_counts[kFaulty] = faulty_core_count;
+    start_cluster(core_counts);
     write_all_keys(1);
     simulation_.run_for(5s);
   }
@@ -298,20 +300,71 @@ class DroppedBacklogWitnessTest : public WitnessAvailabilityTest {
       ASSERT_GT(read_metric(index, "widecore_catch_up_dropped_records_total"), 0);
     }
   }
+  // Starts kRestarted, and returns once it pulls from kFaulty.
+  void start_pull() {
+    const NodeId source = get_member_id(kFaulty);
+    start_node(kRestarted);
+    const auto is_pulling = [&] {
+      return is_serving(kRestarted) &&
+             get_context(kRestarted).pending_pull_sources.contains(source);
+    };
+    ASSERT_TRUE(simulation_.run_until(is_pulling, 40s));
+  }
 };
 
 TEST_F(DroppedBacklogWitnessTest, ConfirmationEndsTheWaitForAPull) {
   const NodeId source = get_member_id(kFaulty);
-  start_node(kRestarted);
-  const auto is_pulling = [&] {
-    return is_serving(kRestarted) && get_context(kRestarted).pending_pull_sources.contains(source);
-  };
-  ASSERT_TRUE(simulation_.run_until(is_pulling, 40s));
+  ASSERT_NO_FATAL_FAILURE(start_pull());
   machines_[kFaulty]->pause_process();
   EXPECT_FALSE(recovers_within(kRestarted, 8s));
   EXPECT_FALSE(get_context(kRestarted).get_cluster().is_node_up(source));
   confirm_disk(kRestarted);
   ASSERT_TRUE(recovers_within(kRestarted, 1s));
+  expect_stored_keys(kRestarted, 2);
+}
+
+// The two other replicas of three must both have replayed.
+TEST_F(DroppedBacklogWitnessTest, RequiredSourceOfAPullIsAwaitedUntilItResumes) {
+  write_to_store(kFaulty, "0", make_partition(0, 3));
+  ASSERT_NO_FATAL_FAILURE(start_pull());
+  machines_[kFaulty]->pause_process();
+  EXPECT_FALSE(recovers_within(kRestarted, 8s));
+  EXPECT_THAT(first_cores_[kRestarted]->recovery->get_status().wait_reason,
+              testing::HasSubstr("10.0.0.3:7000 is down"));
+  machines_[kFaulty]->resume_process();
+  ASSERT_TRUE(recovers_within(kRestarted, 30s));
+  EXPECT_EQ(read_from_store(kRestarted, "0"), make_partition(0, 3));
+}
+
+// No relay passes on dropped writes.
+TEST_F(DroppedBacklogWitnessTest, KnownIssueRequiredSourceOfAPullIsAwaitedUntilItsLinkHeals) {
+  write_to_store(kFaulty, "0", make_partition(0, 3));
+  ASSERT_NO_FATAL_FAILURE(start_pull());
+  simulation_.partition_machines(*machines_[kRestarted], *machines_[kFaulty]);
+  const bool is_verified = recovers_within(kRestarted, 1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_verified), "is_verified");
+  simulation_.heal_network();
+  ASSERT_TRUE(recovers_within(kRestarted, 30s));
+  EXPECT_EQ(read_from_store(kRestarted, "0"), make_partition(0, 3));
+}
+
+// With five replicas, the three witnesses other than kFaulty intersect every quorum.
+class RedundantPullSourceTest : public DroppedBacklogWitnessTest {
+ protected:
+  RedundantPullSourceTest() { replication_.replication_factor = 5; }
+};
+
+TEST_F(RedundantPullSourceTest, FrozenSourceIsNotAwaited) {
+  ASSERT_NO_FATAL_FAILURE(start_pull());
+  machines_[kFaulty]->pause_process();
+  ASSERT_TRUE(recovers_within(kRestarted, 8s));
+  expect_stored_keys(kRestarted, 2);
+}
+
+TEST_F(RedundantPullSourceTest, SourceBehindABrokenLinkIsNotAwaited) {
+  ASSERT_NO_FATAL_FAILURE(start_pull());
+  simulation_.partition_machines(*machines_[kRestarted], *machines_[kFaulty]);
+  ASSERT_TRUE(recovers_within(kRestarted, 40s));
   expect_stored_keys(kRestarted, 2);
 }
 
