@@ -57,6 +57,7 @@ Task<> DiskSpaceMonitor::update_state() {
     write_error_.reset();
   } else if (!write_error_) {
     write_error_ = describe_shortage(thresholds.write_bytes);
+    reserve_log_bytes_ = 0;
     log_error("refusing writes: {}", write_error_->message);
   }
 }
@@ -73,7 +74,14 @@ bool DiskSpaceMonitor::record_allocation(uint64_t size_bytes) {
                   kHeadroomToUnmeasuredRatio * get_core_count() * unmeasured_bytes_);
 }
 
+// Each start has a new allowance, so repeated starts must not take the space that a flush needs.
+bool DiskSpaceMonitor::may_accept_awaited_replay() const {
+  return reserve_log_bytes_ < options_.max_essential_bytes &&
+         !is_below(get_thresholds().merge_bytes);
+}
+
 bool DiskSpaceMonitor::record_log_write(uint64_t size_bytes) {
+  if (write_error_) reserve_log_bytes_ += size_bytes;
   if (write_error_ && is_below(get_thresholds().merge_bytes)) essential_bytes_ += size_bytes;
   return record_allocation(size_bytes);
 }

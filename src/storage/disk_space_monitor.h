@@ -24,7 +24,8 @@ struct DiskThresholds {
 struct DiskSpaceMonitorOptions {
   std::string directory;
   uint64_t memtable_bytes = 0;
-  // The log bytes that essential writes may add below DiskThresholds::merge_bytes.
+  // The log bytes that essential writes may add below DiskThresholds::merge_bytes, and awaited
+  // replays above it.
   uint64_t max_essential_bytes = 0;
   std::function<uint64_t()> get_target_file_size;
   // Removes the core's files that are kept only for recycling.
@@ -48,6 +49,7 @@ class DiskSpaceMonitor {
   bool may_accept_essential_write() const {
     return essential_bytes_ < options_.max_essential_bytes;
   }
+  bool may_accept_awaited_replay() const;
   // Call before a merge writes `size_bytes`. Errors: disk_full.
   Task<Result<>> admit_merge(uint64_t size_bytes);
   // Call repeatedly while a snapshot is written to `directory`. Errors: disk_full, io_error.
@@ -67,6 +69,7 @@ class DiskSpaceMonitor {
   bool is_enforced_ = true;
   uint64_t unmeasured_bytes_ = 0;
   uint64_t essential_bytes_ = 0;
+  uint64_t reserve_log_bytes_ = 0;  // Logged since `write_error_` was set.
   std::optional<Error> write_error_;
 };
 

@@ -138,6 +138,7 @@ struct Store::Components {
   }
 
   // The reason why every such write is refused, if there is one.
+  bool may_use_reserve(WriteKind kind) const;
   const std::optional<Error>& find_write_error(WriteKind kind = WriteKind::ordinary) const;
   void prefetch_records(std::span<const LogRecord> records) const;
   void apply_record(const LogRecord& record);
@@ -197,11 +198,16 @@ struct Store::Components {
                                                 "Log writes that waited for memtable capacity.");
 };
 
+// On a full disk, wait_for_queue_space() does not wait. The sender of a replay repeats it after
+// disk_full, but drops it after the error of a full queue.
+bool Store::Components::may_use_reserve(WriteKind kind) const {
+  if (kind == WriteKind::essential) return disk_space.may_accept_essential_write();
+  return kind == WriteKind::awaited_replay && disk_space.may_accept_awaited_replay() &&
+         log.has_queue_space();
+}
+
 const std::optional<Error>& Store::Components::find_write_error(WriteKind kind) const {
-  if (disk_space.get_write_error() &&
-      (kind == WriteKind::ordinary || !disk_space.may_accept_essential_write())) {
-    return disk_space.get_write_error();
-  }
+  if (disk_space.get_write_error() && !may_use_reserve(kind)) return disk_space.get_write_error();
   if (flusher.get_error() && memtables.is_full()) return flusher.get_error();
   return log.get_spare_error();
 }

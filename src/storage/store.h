@@ -47,8 +47,9 @@ struct StoreStatistics {
                   lost_span_count, is_disk_full, has_flush_error, has_log_error)
 };
 
-// An essential write may use a part of the disk reserve, because a read fails without it.
-enum class WriteKind : uint8_t { ordinary, essential };
+// An essential write may use a part of the disk reserve, because a read fails without it. A replay
+// for which reads wait after a restart may use a smaller part.
+enum class WriteKind : uint8_t { ordinary, essential, awaited_replay };
 
 // The data of one core: commit log, memtables, row cache and SSTables, for all tables.
 // Ownership: the opening core, until the process ends. Passing a key whose token belongs to another

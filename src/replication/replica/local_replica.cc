@@ -16,6 +16,18 @@ std::unexpected<Error> describe_expired_scan() {
   return make_error(ErrorCode::timeout, "the scan has expired in the replica's queue");
 }
 
+storage::WriteKind select_write_kind(const ReplicatedWrite& write, const RecoveryHooks& recovery) {
+  if (const MutationStamp& stamp = write.metadata.stamp; !stamp.is_replayed) [[likely]] {
+    return stamp.is_essential ? storage::WriteKind::essential : storage::WriteKind::ordinary;
+  }
+  // The verification of a disk ends only when it has stored the replays of its witnesses.
+  const PartitionKey& key = write.mutation.key;
+  return recovery.should_retain_backlog() &&
+                 !recovery.can_serve_reads(key.table_id, key.token, key.token)
+             ? storage::WriteKind::awaited_replay
+             : storage::WriteKind::ordinary;
+}
+
 }  // namespace
 
 LocalReplica::LocalReplica(rpc::RpcService& rpc, storage::Store& store, ReplicaDirectory& directory,
@@ -54,10 +66,7 @@ Result<LogSequence> LocalReplica::submit_write(const ReplicatedWrite& write,
   const OriginId origin_id =
       write.metadata.is_own ? deliveries_.get_next_origin_id() : write.origin_id;
   append_origin_id(encoded_metadata_, origin_id);
-  const storage::WriteKind kind =
-      write.metadata.stamp.is_essential && !write.metadata.stamp.is_replayed
-          ? storage::WriteKind::essential
-          : storage::WriteKind::ordinary;
+  const storage::WriteKind kind = select_write_kind(write, *recovery_hooks_);
   ASSIGN_OR_RETURN(
       const LogSequence sequence,
       store_.submit_write(write.mutation, encoded_metadata_, listener, /*tag=*/0, kind));

@@ -301,7 +301,51 @@ TEST_F(WitnessTest, KeyspaceWithTwoReplicasDoesNotStopRestartsBesideADeadNode) {
   EXPECT_EQ(read_version(kThird), 1);
 }
 
-// A known issue. The verification ends only when the node has stored the replayed write.
+// kRestarted refuses writes, and has as much of its reserve left as that allows.
+class FullDiskReplayTest : public WitnessTest {
+ protected:
+  void SetUp() override {
+    WitnessTest::SetUp();
+    SimulatedDisk& disk = machines_[kRestarted]->get_disk();
+    for (uint64_t free_bytes = 256_MiB; !is_disk_full(); free_bytes -= free_bytes / 8) {
+      ASSERT_GT(free_bytes, 64_KiB);
+      disk.get_options().capacity_bytes = disk.get_used_bytes() + free_bytes;
+      simulation_.run_for(1100ms);
+    }
+  }
+  bool is_disk_full() { return first_cores_[kRestarted]->store->get_statistics().is_disk_full; }
+};
+
+TEST_F(FullDiskReplayTest, RebootedNodeStoresMissedWritesInItsReserve) {
+  ASSERT_OK(write_version(kHolder, 2));
+  simulation_.run_for(2s);
+  ASSERT_EQ(read_from_store(kRestarted, "0"), make_partition(0, 1));
+  restart_node(kRestarted);
+  ASSERT_TRUE(simulation_.run_until([&] { return has_recovered(kRestarted); }, 40s));
+  EXPECT_EQ(read_from_store(kRestarted, "0"), make_partition(0, 2));
+  ASSERT_TRUE(is_disk_full());
+  ASSERT_OK(write_partition(kHolder, 0, make_partition(0, 3)));
+  simulation_.run_for(20s);
+  EXPECT_EQ(read_from_store(kRestarted, "0"), make_partition(0, 2));
+}
+
+TEST_F(FullDiskReplayTest, LargeBacklogIsRefusedWithoutDroppingIt) {
+  constexpr int kVersionCount = 12;
+  for (int version = 2; version <= kVersionCount; ++version) write_all_keys(version);
+  restart_node(kRestarted);
+  simulation_.run_for(40s);
+  EXPECT_FALSE(has_recovered(kRestarted));
+  EXPECT_TRUE(is_disk_full());
+  machines_[kRestarted]->get_disk().get_options().capacity_bytes = 1_GiB;
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRestarted));
+  expect_stored_keys(kRestarted, kVersionCount);
+  for (const size_t index : {kHolder, kThird}) {
+    EXPECT_EQ(read_metric(index, "widecore_catch_up_dropped_records_total"), 0);
+  }
+}
+
+// A known issue. The verification ends only when the node has stored the replayed write, and no
+// reserve is left.
 TEST_F(WitnessTest, FullNodeThatMissedAWriteServesAfterARestart) {
   SimulatedDisk& disk = machines_[kRestarted]->get_disk();
   disk.get_options().capacity_bytes = disk.get_used_bytes();
