@@ -411,7 +411,10 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An old disk that started with a slow clock discarded later writes](recovery/old-disk-with-slow-clock-discards-later-writes.md)
 - [The old machine serves stale reads after a confirmed move](recovery/old-machine-after-a-confirmed-move.md)
 - [A planned reboot waited for a dead neighbor](recovery/planned-reboot-is-not-suspended.md)
-- [A restarted node waits for a frozen source of dropped writes](recovery/pull-awaits-down-source.md)
+- [A restarted node waited for an unreachable source of dropped writes](recovery/pull-awaits-down-source.md)
+- [A full node that had missed a write served no reads after a reboot](recovery/full-disk-refuses-awaited-replay.md)
+- [The only node of a datacenter was not suspended](recovery/only-node-of-a-datacenter-is-not-suspended.md)
+- [Three of five nodes did not serve after a slow stop of the cluster](recovery/drained-voters-lose-their-votes.md)
 - [A decommission held core 0 of each gaining node for seconds](recovery/quadratic-loss-list.md)
 - [A rebuild ignored a replica whose removal was then cancelled](recovery/rebuild-during-cancelled-removal.md)
 - [A rebuilt node relayed no writes until its next start](recovery/rebuilt-node-relays-nothing.md)

@@ -99,6 +99,9 @@ node out of service, and it resumes at once. Letting the handover end when each 
 does not help the copy, which must fence the replica that may hold the only copy of a write at `ONE`. A test of three operations and six links showed
 that only the handover named the link, and that cancelling and healing work.
 
+A third way was rejected on paper: with an unchanged factor, two replicas that both stay need not wait for each other to keep a quorum. A cursor covers all ranges of a pair, though,
+and the wait must remain if either gives up one of them, because a former replica drops its backlog. The rule would therefore end only some of these stalls.
+
 ## Votes of departing nodes
 
 Two of 100,000 seeds lost the metadata quorum to a single disk loss. Wrong guess: that both had one cause.

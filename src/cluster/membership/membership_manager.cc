@@ -309,8 +309,13 @@ Task<> MembershipManager::run_voter_loop() {
         replica_.get_epoch() < MetadataEpoch(server.get_commit_index())) {
       continue;
     }
-    const auto configuration = plan_configuration_change(
-        replica_.get_topology(), server.get_log().get_configuration(), get_health, is_caught_up);
+    std::set<NodeId> drained_nodes;
+    for (const auto& [id, suspension] : replica_.get_topology().suspensions) {
+      if (failure_detector_.has_announced_stop(id)) drained_nodes.insert(id);
+    }
+    const auto configuration =
+        plan_configuration_change(replica_.get_topology(), server.get_log().get_configuration(),
+                                  get_health, is_caught_up, drained_nodes);
     // An entry that is not applied yet may remove the node that would get a vote.
     if (configuration &&
         configuration->voters.size() > server.get_log().get_configuration().voters.size() &&

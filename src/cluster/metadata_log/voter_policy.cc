@@ -142,15 +142,17 @@ std::optional<raft::Configuration> plan_cleanup_step(
 
 // A rebooted voter needs answers from a majority without itself, which three live voters of four or
 // five cannot give. So the suspended voters lose their votes even if they have no successors.
+// A drained voter keeps its vote: if the whole cluster is being stopped, it may start first.
 std::optional<raft::Configuration> plan_suspended_voter_removal(
     const Topology& topology, raft::Configuration configuration,
-    absl::FunctionRef<NodeHealth(NodeId)> get_health) {
+    absl::FunctionRef<NodeHealth(NodeId)> get_health, const std::set<NodeId>& drained_nodes) {
   Voters remaining_voters;
   raft::ServerId suspended_voter = raft::kNoServer;
   for (const raft::ServerId voter : configuration.voters) {
     const NodeInfo* node = topology.find_node_by_incarnation(voter);
     if (node == nullptr || !node->is_in_next_ring()) return std::nullopt;
-    if (!topology.is_active(node->id) && get_health(node->id) != NodeHealth::up) {
+    if (!topology.is_active(node->id) && get_health(node->id) != NodeHealth::up &&
+        !drained_nodes.contains(node->id)) {
       suspended_voter = voter;
     } else {
       remaining_voters.push_back(node);
@@ -263,12 +265,12 @@ size_t get_min_voter_count(const Topology& topology) {
 std::optional<raft::Configuration> plan_configuration_change(
     const Topology& topology, raft::Configuration configuration,
     absl::FunctionRef<NodeHealth(NodeId)> get_health,
-    absl::FunctionRef<bool(raft::ServerId)> is_caught_up) {
+    absl::FunctionRef<bool(raft::ServerId)> is_caught_up, const std::set<NodeId>& drained_nodes) {
   const auto has_live_majority = [&](const std::optional<raft::Configuration>& next) {
     return next &&
            is_quorum(std::ranges::count_if(next->voters, is_caught_up), next->voters.size());
   };
-  auto next = plan_suspended_voter_removal(topology, configuration, get_health);
+  auto next = plan_suspended_voter_removal(topology, configuration, get_health, drained_nodes);
   if (has_live_majority(next)) return next;
   next = plan_next_step(topology, configuration, get_health, is_caught_up);
   if (has_live_majority(next)) return next;

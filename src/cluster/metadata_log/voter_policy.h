@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <set>
 
 #include "cluster/cluster_metadata.h"
 #include "raft/types.h"
@@ -23,10 +24,11 @@ size_t get_min_voter_count(const Topology& topology);
 
 // Returns the next step towards the target number of healthy voters, spread over racks, or nothing
 // if there is none to take now. A node is a learner until it has caught up, unless the cleanup of
-// a transition needs its vote.
+// a transition needs its vote. `drained_nodes` are the suspended nodes that have announced a stop.
 std::optional<raft::Configuration> plan_configuration_change(
     const Topology& topology, raft::Configuration configuration,
     absl::FunctionRef<NodeHealth(NodeId)> get_health,
-    absl::FunctionRef<bool(raft::ServerId)> is_caught_up);
+    absl::FunctionRef<bool(raft::ServerId)> is_caught_up,
+    const std::set<NodeId>& drained_nodes = {});
 
 }  // namespace widecore::cluster

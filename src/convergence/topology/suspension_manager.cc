@@ -9,11 +9,16 @@ namespace {
 
 constexpr Duration kPollPeriod = 1s;
 constexpr Duration kSuspensionDelay = 10s;
+// For a drained node while another is down or suspended. The cluster may be stopping, and two
+// suspended replicas would leave a range without a quorum until most voters have started again.
+constexpr Duration kClusterStopSuspensionDelay = 5min;
 constexpr Duration kMaxResumptionCommitDuration = 1s;
 // With fewer nodes, one more failure would usually leave no metadata quorum for the resumption.
 constexpr ptrdiff_t kMinNodeCount = 5;
 // The nodes of a failed rack return together, and each resumption is an entry of the metadata log.
 constexpr size_t kMaxDownNodeCount = 2;
+// One unreachable node has more likely failed, and its neighbors need waivers before they reboot.
+constexpr size_t kMinPartitionedNodeCount = 2;
 
 // Whether no transition has run, or is running, since the local node was suspended.
 bool is_placement_unchanged(const cluster::ClusterMetadata& metadata) {
@@ -32,17 +37,20 @@ bool can_suspend_nodes(const cluster::ClusterMetadata& metadata) {
          cluster::has_tables(metadata.get_schema());
 }
 
-// Whether `datacenter` may be serving LOCAL_QUORUM behind a network partition. A suspension would
+// Whether `down_node` may be serving LOCAL_QUORUM behind a network partition. A suspension would
 // stop that when the link returns, until each node has resumed through the metadata quorum.
 bool may_be_partitioned_quorum(const cluster::ClusterService& cluster,
-                               const std::string& datacenter) {
+                               const cluster::NodeInfo& down_node) {
+  if (cluster.has_announced_stop(down_node.id)) return false;
+  const std::string& datacenter = down_node.datacenter;
   const cluster::ClusterMetadata& metadata = *cluster.get_metadata();
   size_t active_node_count = 0;
   for (const cluster::NodeInfo& node : metadata.get_nodes()) {
     if (node.datacenter != datacenter || !metadata.get_topology().is_active(node.id)) continue;
     if (cluster.is_node_up(node.id)) return false;
-    ++active_node_count;
+    active_node_count += !cluster.has_announced_stop(node.id);
   }
+  if (active_node_count < kMinPartitionedNodeCount) return false;
   return std::ranges::any_of(metadata.get_schema().keyspaces, [&](const auto& entry) {
     const ReplicationSettings& settings = entry.second->replication;
     if (entry.second->tables.empty() ||
@@ -111,11 +119,21 @@ Task<> SuspensionManager::suspend_down_nodes() {
   cluster::SuspendNodes suspension{.topology_epoch = metadata->get_topology().epoch};
   for (const cluster::NodeInfo& node : metadata->get_nodes()) {
     if (!metadata->get_topology().is_active(node.id) || cluster.is_node_up(node.id) ||
-        node.state == cluster::MemberState::joining ||
-        may_be_partitioned_quorum(cluster, node.datacenter)) {
+        node.state == cluster::MemberState::joining || may_be_partitioned_quorum(cluster, node)) {
       down_times_.erase(node.id);
-    } else if (now - down_times_.try_emplace(node.id, now).first->second >= kSuspensionDelay) {
-      suspension.nodes.push_back(node.id);
+    } else {
+      down_times_.try_emplace(node.id, now);
+    }
+  }
+  const size_t absent_count = down_times_.size() + metadata->get_topology().suspensions.size();
+  // A drained process of release 0.4.0 resumes, and would be suspended again every 10 s.
+  const bool delays_drained_nodes =
+      absent_count > 1 ||
+      !is_feature_enabled(metadata->get_schema(), Feature::blocking_suspensions);
+  for (const auto& [id, down_time] : down_times_) {
+    const bool is_delayed = delays_drained_nodes && cluster.has_announced_stop(id);
+    if (now - down_time >= (is_delayed ? kClusterStopSuspensionDelay : kSuspensionDelay)) {
+      suspension.nodes.push_back(id);
     }
   }
   if (suspension.nodes.empty() || down_times_.size() > kMaxDownNodeCount) co_return;

@@ -16,6 +16,12 @@ class SuspensionTest : public SafetyFixture {
     return simulation_.run_until([&] { return get_topology().suspensions.size() == count; },
                                  timeout);
   }
+  void drain_and_stop(size_t index) {
+    run_on_node(index, 0, [](auto& node) {
+      return node.cluster->announce_liveness(cluster::Liveness::down);
+    });
+    machines_[index]->kill_process();
+  }
   void expect_wait_after_reboot(size_t index) {
     simulation_.run_for(1min);
     machines_[index]->cut_power();
@@ -85,6 +91,33 @@ TEST_F(SuspensionTest, ClusterRebootsAfterItsNodesWereStoppedOneAtATime) {
   EXPECT_EQ(count_failed_reads(4, ConsistencyLevel::all, 1), 0);
 }
 
+TEST_F(SuspensionTest, FirstThreeOfFiveStoppedNodesServeAfterTheirStart) {
+  replication_.replication_factor = 5;
+  start_nodes(5);
+  for (const size_t index : {4, 3, 2, 1, 0}) {
+    drain_and_stop(index);
+    simulation_.run_for(index == 3 ? 6min : 20s);
+  }
+  for (const size_t index : {4, 3, 2}) start_node(index);
+  simulation_.run_for(40s);
+  for (const size_t index : {4, 3, 2}) ASSERT_TRUE(has_recovered(index)) << index;
+  EXPECT_EQ(count_failed_reads(4, ConsistencyLevel::quorum, 1), 0);
+}
+
+TEST_F(SuspensionTest, DatacenterServesAloneAfterASlowStopOfTheCluster) {
+  start_datacenters(3, 3, make_settings(3, 3));
+  write_all_keys(1);
+  simulation_.run_for(5s);
+  for (const size_t index : {5, 4, 3, 2, 1, 0}) {
+    drain_and_stop(index);
+    simulation_.run_for(20s);
+  }
+  for (const size_t index : {3, 4, 5}) start_node(index);
+  simulation_.run_for(40s);
+  ASSERT_TRUE(has_recovered(3));
+  EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::local_quorum, 1), 0);
+}
+
 TEST_F(SuspensionTest, PartitionedDatacenterServesWhileItsLinkFlaps) {
   start_datacenters(3, 2, make_settings(3, 2));
   write_all_keys(1);
@@ -103,10 +136,31 @@ TEST_F(SuspensionTest, PartitionedDatacenterServesWhileItsLinkFlaps) {
 }
 
 TEST_F(SuspensionTest, DatacenterWithoutReplicasIsSuspended) {
-  start_datacenters(4, 1, make_settings(3, 0));
+  start_datacenters(4, 2, make_settings(3, 0));
+  simulation_.run_for(5s);
+  for (const size_t index : {4, 5}) machines_[index]->cut_power();
+  EXPECT_TRUE(wait_for_suspension_count(2, 20s));
+}
+
+TEST_F(SuspensionTest, OnlyNodeOfADatacenterIsSuspended) {
+  start_datacenters(4, 1, make_settings(2, 1));
+  write_all_keys(1);
   simulation_.run_for(5s);
   machines_[4]->cut_power();
-  EXPECT_TRUE(wait_for_suspension_count(1, 20s));
+  ASSERT_TRUE(wait_for_suspension_count(1, 20s));
+  simulation_.run_for(10s);
+  machines_[1]->cut_power();
+  start_node(1);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(1));
+  simulation_.run_for(5s);
+  EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 1), 0);
+}
+
+TEST_F(SuspensionTest, DrainedDatacenterIsSuspended) {
+  start_datacenters(4, 2, make_settings(3, 2));
+  simulation_.run_for(5s);
+  for (const size_t index : {4, 5}) drain_and_stop(index);
+  EXPECT_TRUE(wait_for_suspension_count(2, 6min));
 }
 
 TEST_F(SuspensionTest, NodeRebootsBesideTwoSuspendedVoters) {
@@ -143,6 +197,28 @@ TEST_F(SuspensionTest, KnownIssueNodeRebootsBesideASuspendedRackOfVoters) {
   for (const size_t index : {2, 4}) machines_[index]->cut_power();
   ASSERT_TRUE(wait_for_suspension_count(2, 30s));
   expect_wait_after_reboot(1);
+}
+
+TEST_F(SuspensionTest, KnownIssueNodeRebootsBesideTwoDrainedVoters) {
+  replication_.replication_factor = 5;
+  start_nodes(5);
+  for (const size_t index : {3, 4}) drain_and_stop(index);
+  ASSERT_TRUE(wait_for_suspension_count(2, 6min));
+  expect_wait_after_reboot(1);
+}
+
+TEST_F(SuspensionTest, KnownIssueDatacenterWithTwoReplicasStartsWithoutMostVoters) {
+  start_datacenters(3, 2, make_settings(3, 2));
+  write_all_keys(1);
+  simulation_.run_for(5s);
+  for (const size_t index : {4, 3, 2, 1, 0}) {
+    drain_and_stop(index);
+    simulation_.run_for(20s);
+  }
+  for (const size_t index : {3, 4}) start_node(index);
+  simulation_.run_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::local_quorum, 1), 0),
+                          "count_failed_reads");
 }
 
 // The joining node cannot copy its ranges from nodes 1 and 4, which stalls the transition.
