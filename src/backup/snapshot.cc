@@ -622,7 +622,7 @@ Task<Result<>> create_dropped_table_snapshot(BackupContext& context,
     log_info("snapshot {} is written as a copy: {}", table.snapshot_name, result.error().message);
     result = co_await copy_table_rows(context, snapshot, table.table_id);
   }
-  if (result) result = co_await save_unfinished_batches(context, snapshot);
+  if (result) result = co_await save_unfinished_batches(context, dropped_tables, snapshot);
   origin.is_intact &= check_ranges_are_intact();
   std::ranges::copy(find_entry()->lost_spans, std::back_inserter(origin.lost_spans));
   if (result) result = co_await write_snapshot_manifest(snapshot);

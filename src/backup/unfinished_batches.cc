@@ -27,15 +27,51 @@ struct SavedBatchQuery {
   WIDECORE_FIELDS(table_id)
 };
 
-// Returns the buckets of `log` that this node replicates. Any other bucket may have a record whose
-// deletion went to other nodes.
+// The batch logs that a snapshot reads, and the order in which their tables were dropped.
+struct BatchSources {
+  struct Log {
+    std::string keyspace;
+    std::shared_ptr<const Schema> saved_schema;  // Present if the log is dropped.
+  };
+  std::map<TableId, Log> logs;
+  // By id of a table or log. Those that exist have the maximum. Those that were dropped before the
+  // snapshot's table are absent.
+  std::map<TableId, size_t> drop_indexes;
+};
+
+// A batch over several keyspaces may have only the record of another one, which may have been
+// dropped since. The stores keep the log of each pending snapshot.
+BatchSources list_batch_sources(const Schema& live_schema, std::span<const DroppedTable> tables,
+                                TableId table_id) {
+  BatchSources sources;
+  const auto add_schema = [&](const Schema& schema, size_t drop_index,
+                              const std::shared_ptr<const Schema>& saved_schema) {
+    for (const auto& log : cql::list_batch_logs(schema)) {
+      sources.logs[log->table_id] = {log->keyspace, saved_schema};
+    }
+    for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
+      for (const auto& [name, table] : keyspace->tables) {
+        sources.drop_indexes[table->table_id] = drop_index;
+      }
+    }
+  };
+  for (auto table = std::ranges::find(tables, table_id, &DroppedTable::table_id);
+       table != tables.end(); ++table) {
+    if (table->schema != nullptr) add_schema(*table->schema, table - tables.begin(), table->schema);
+  }
+  add_schema(live_schema, std::numeric_limits<size_t>::max(), nullptr);
+  return sources;
+}
+
+// Returns the buckets of the log of `keyspace` that this node replicates. Any other bucket may have
+// a record whose deletion went to other nodes. A dropped log has a `saved_origin`.
 std::vector<std::string> list_local_buckets(const cluster::ClusterMetadata& metadata,
-                                            const SnapshotOrigin& origin, const TableSchema& log) {
+                                            const std::optional<SnapshotOrigin>& saved_origin,
+                                            const std::string& keyspace) {
   const auto is_replica = [&](Token token) {
-    if (origin.placements.contains(log.keyspace))
-      return origin.has_replicated_token(log.keyspace, token);
-    const auto replica_map = metadata.find_replica_map(log.keyspace);
-    return std::ranges::count(replica_map->get_replicas(token), origin.node_id) != 0;
+    if (saved_origin) return saved_origin->has_replicated_token(keyspace, token);
+    const auto replica_map = metadata.find_replica_map(keyspace);
+    return std::ranges::count(replica_map->get_replicas(token), metadata.get_local_node_id()) != 0;
   };
   std::vector<std::string> keys;
   for (int bucket = 0; bucket < cql::kBucketCount; ++bucket) {
@@ -47,9 +83,11 @@ std::vector<std::string> list_local_buckets(const cluster::ClusterMetadata& meta
 
 class BatchFileWriter {
  public:
-  BatchFileWriter(BackupContext& context, Snapshot& snapshot, const TableSchema& table)
+  BatchFileWriter(BackupContext& context, Snapshot& snapshot, const TableSchema& table,
+                  const BatchSources& sources)
       : context_(context),
         snapshot_(snapshot),
+        sources_(sources),
         table_id_(table.table_id),
         rule_{.dropped_columns = convergence::list_dropped_columns(table)} {}
 
@@ -72,7 +110,7 @@ class BatchFileWriter {
            entry.advance()) {
         Cell cell;
         if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
-        CO_RETURN_IF_ERROR(co_await add_batch(cell.value));
+        CO_RETURN_IF_ERROR(co_await add_batch(cell.value, bucket.table_id));
       }
       if (!result.has_more) co_return Result<>();
       const ByteBuffer previous_ranges = std::exchange(ranges, {});
@@ -93,8 +131,18 @@ class BatchFileWriter {
   }
 
  private:
-  Task<Result<>> add_batch(Bytes value) {
+  Task<Result<>> add_batch(Bytes value, TableId log_table_id) {
     CO_ASSIGN_OR_RETURN(const cql::StoredBatch batch, co_await cql::decode_batch(value));
+    // A dropped log is not replayed. So if a table of the batch has outlived it, only the row in
+    // that table's keyspace decides whether the batch is applied.
+    const size_t log_drop_index = sources_.drop_indexes.at(log_table_id);
+    for (const cql::StoredMutation& mutation : batch.mutations) {
+      co_await yield_if_needed();
+      const auto entry = sources_.drop_indexes.find(mutation.table_id);
+      if (entry != sources_.drop_indexes.end() && entry->second > log_drop_index) {
+        co_return Result<>();
+      }
+    }
     for (const cql::StoredMutation& mutation : batch.mutations) {
       co_await yield_if_needed();
       if (mutation.table_id != table_id_) continue;
@@ -117,6 +165,7 @@ class BatchFileWriter {
 
   BackupContext& context_;
   Snapshot& snapshot_;
+  const BatchSources& sources_;
   const TableId table_id_;
   const CleanupRule rule_;
   std::optional<SnapshotFile<SnapshotBatchRecord>> file_;  // Created for the first record.
@@ -126,24 +175,27 @@ class BatchFileWriter {
 
 }  // namespace
 
-Task<Result<>> save_unfinished_batches(BackupContext& context, Snapshot& snapshot) {
+Task<Result<>> save_unfinished_batches(BackupContext& context, const DroppedTableService& service,
+                                       Snapshot& snapshot) {
   const Schema& saved_schema = snapshot.manifest.schema;
-  TableList logs = cql::list_batch_logs(saved_schema);
-  if (logs.empty()) co_return Result<>();
+  if (cql::list_batch_logs(saved_schema).empty()) co_return Result<>();
   const auto metadata = context.get_services().cluster.get_metadata();
-  // A batch over several keyspaces may have only the record of another one.
-  for (const auto& log : cql::list_batch_logs(metadata->get_schema())) {
-    if (log->table_id != logs.front()->table_id) logs.push_back(log);
-  }
+  const auto table = list_tables(saved_schema).front();
+  const BatchSources sources =
+      list_batch_sources(metadata->get_schema(), service.get_tables(), table->table_id);
   co_await run_on_all_cores([&, epoch = metadata->get_epoch()]() -> Task<> {
     const BackupServices& services = context.get_services();
     co_await services.cluster.wait_for_epoch(epoch, kNoDeadline);
     co_await services.store.wait_for_accepted_writes();
   });
-  BatchFileWriter writer(context, snapshot, *list_tables(saved_schema).front());
-  for (const auto& log : logs) {
-    for (const std::string& key : list_local_buckets(*metadata, *snapshot.manifest.origin, *log)) {
-      CO_RETURN_IF_ERROR(co_await writer.add_bucket({log->table_id, compute_token(key), key}));
+  BatchFileWriter writer(context, snapshot, *table, sources);
+  for (const auto& [log_table_id, log] : sources.logs) {
+    std::optional<SnapshotOrigin> saved_origin;
+    if (log.saved_schema != nullptr) {
+      saved_origin = co_await describe_origin(*metadata, *log.saved_schema, "", 0);
+    }
+    for (const std::string& key : list_local_buckets(*metadata, saved_origin, log.keyspace)) {
+      CO_RETURN_IF_ERROR(co_await writer.add_bucket({log_table_id, compute_token(key), key}));
     }
   }
   co_return co_await writer.finish_file();

@@ -12,8 +12,10 @@ class DroppedTableService;
 
 // Writes the batch file of `snapshot`, which is that of a dropped table, and sets its
 // size in the manifest. The stores must still have the batch log of the manifest's schema.
-// It runs on core 0. Errors: those of the stores and of SnapshotFile.
-Task<Result<>> save_unfinished_batches(BackupContext& context, Snapshot& snapshot);
+// It runs on core 0, under BackupContext::snapshot_mutex. Errors: those of the stores and of
+// SnapshotFile.
+Task<Result<>> save_unfinished_batches(BackupContext& context, const DroppedTableService& service,
+                                       Snapshot& snapshot);
 
 // Call once, on core 0, to answer check_batches_are_saved().
 void register_saved_batch_handler(BackupContext& context, const DroppedTableService& service);

@@ -32,11 +32,11 @@ class DroppedTableBatchTest : public BackupFixture {
     ASSERT_OK(send_query(make_batch()));
   }
   void create_tables() {
-    for (const std::string_view name : {"ks", "other"}) {
+    for (const std::string_view name : {"ks", "other", "aux"}) {
       ASSERT_OK(send_query(
           fmt::format("CREATE KEYSPACE IF NOT EXISTS {} {}", name, kKeyspaceDefinition)));
     }
-    for (const std::string_view name : {"ks.a", "ks.b", "other.b"}) {
+    for (const std::string_view name : {"ks.a", "ks.b", "other.b", "aux.b"}) {
       ASSERT_OK(send_query(
           fmt::format("CREATE TABLE IF NOT EXISTS {} (k int PRIMARY KEY, number int)", name)));
     }
@@ -96,9 +96,43 @@ class DroppedTableBatchTest : public BackupFixture {
     cluster_.get_machine(4).kill_process();
   }
 
-  std::string get_snapshot_name() const {
-    return fmt::format("dropped-ks-a-{}",
-                       get_metadata().get_schema().find_table("ks", "a")->table_id);
+  std::string get_snapshot_name(std::string_view keyspace = "ks",
+                                std::string_view table = "a") const {
+    return fmt::format("dropped-{}-{}-{}", keyspace, table,
+                       get_metadata().get_schema().find_table(keyspace, table)->table_id);
+  }
+  // No node writes a snapshot until resume_snapshots().
+  void pause_snapshots() {
+    for (const size_t node : cluster_.list_active_nodes()) {
+      simulation_.run_task(cluster_.get_machine(node), [&]() -> Task<> {
+        snapshot_permits_[node] =
+            co_await cluster_.get_node(node).get_backup_context().snapshot_mutex.acquire();
+      });
+    }
+  }
+  void resume_snapshots() {
+    for (const size_t node : cluster_.list_active_nodes()) {
+      simulation_.run_task(cluster_.get_machine(node), [&]() -> Task<> {
+        snapshot_permits_.erase(node);
+        co_return;
+      });
+    }
+  }
+  // Drops both keyspaces of the batches before either has its snapshots.
+  void undo_drops_of_both_keyspaces(std::string_view other_keyspace) {
+    other_table_ = fmt::format("{}.b", other_keyspace);
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_OK(send_query(make_batch()));
+      const std::string name = get_snapshot_name();
+      const std::string other_name = get_snapshot_name(other_keyspace, "b");
+      pause_snapshots();
+      execute_beside_batches("DROP KEYSPACE ks");
+      EXPECT_OK(send_query(fmt::format("DROP KEYSPACE {}", other_keyspace)));
+      resume_snapshots();
+      restore_table(name);
+      run_on_all_nodes("restore", {{"name", other_name}});
+      expect_whole_batches();
+    }
   }
   void restore_table(const std::string& snapshot_name) {
     simulation_.run_for(20s);  // The replay has deleted the records by then.
@@ -109,7 +143,7 @@ class DroppedTableBatchTest : public BackupFixture {
   // Returns the number of rows of each batch.
   std::map<int, int> count_parts() {
     std::map<int, int> counts;
-    for (const std::string_view name : {"ks.a", "ks.b", "other.b"}) {
+    for (const std::string_view name : {"ks.a", "ks.b", "other.b", "aux.b"}) {
       for (const std::string& row : select_rows(fmt::format("SELECT JSON number FROM {}", name))) {
         ++counts[Json::parse(row).at("number").get<int>()];
       }
@@ -135,7 +169,8 @@ class DroppedTableBatchTest : public BackupFixture {
   int part_count_ = 4;
   std::string other_table_;
   int batch_count_ = 0;
-  std::map<int, int> part_counts_;  // By batch number.
+  std::map<int, int> part_counts_;                        // By batch number.
+  std::map<size_t, Semaphore::Permit> snapshot_permits_;  // By node index.
 };
 
 TEST_F(DroppedTableBatchTest, UndoneTruncateHasWholeBatches) {
@@ -154,6 +189,21 @@ TEST_F(DroppedTableBatchTest, UndoneDropOfAKeyspaceHasWholeBatches) {
 TEST_F(DroppedTableBatchTest, UndoneDropOfAKeyspaceHasTheBatchesOfASurvivingOne) {
   other_table_ = "other.b";
   undo_beside_batches("DROP KEYSPACE ks");
+}
+
+// With equal replication factors, the keyspace with the greater name has a record's first row.
+TEST_F(DroppedTableBatchTest, UndoneDropOfAKeyspaceOmitsTheBatchesThatASurvivingOneRefused) {
+  other_table_ = "aux.b";
+  undo_beside_batches("DROP KEYSPACE ks");
+}
+
+TEST_F(DroppedTableBatchTest,
+       UndoneDropsOfTwoKeyspacesHaveWholeBatchesIfTheFirstRowIsDroppedFirst) {
+  undo_drops_of_both_keyspaces("aux");
+}
+
+TEST_F(DroppedTableBatchTest, UndoneDropsOfTwoKeyspacesHaveWholeBatchesIfTheFirstRowIsDroppedLast) {
+  undo_drops_of_both_keyspaces("other");
 }
 
 // The replicas confirm the schema of the batches before the drop, and get their records after it.
