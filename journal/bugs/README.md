@@ -352,6 +352,9 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A client that stalled inside a frame header or TLS record stayed connected](overload/stall-inside-header-or-record.md)
 - [Lent request memory exceeded the limit during disk stalls](overload/lent-memory-exceeds-limit.md)
 - [Replicas queued large results without a limit](overload/responses-for-a-paused-coordinator.md)
+- [Coalesced increments exceeded the limit of a round](overload/coalesced-increments-exceed-the-round-limit.md)
+- [Deletions of the first rows of groups starved `GROUP BY`](overload/deleted-heads-starve-grouped-reads.md)
+- [Requests at `ALL` beside a paused replica blocked those at `QUORUM`](overload/blocked-requests-hold-result-memory.md)
 - [Nodes of many cores made all reads late after a load](overload/many-cores-after-a-load.md)
 - [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
 - [Peers ignored their cached copies while a restarted node loaded its cache](overload/peers-bypass-their-copies-after-a-restart.md)

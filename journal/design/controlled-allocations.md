@@ -18,16 +18,16 @@ It was made by reading the code. Shares are of a core's budget.
 | The ranges that each read of an `IN` wave copies | Had none. Now part of the wave's reservation | Fixed, without a test |
 | The lists that a write reads | 16 MiB, and now the permit | Fixed, without a test of its own |
 | First results, views and pages | The permit | [Fixed](../bugs/overload/underestimated-requests.md) |
-| Results inside a round, and their copies after a mismatch | 1/32 | Fixed. Without a factor for the copies, 19 mismatches of 300 KB held 60 MiB |
+| Results inside a round, and their copies after a mismatch | 1/32, and [1/64](../bugs/overload/blocked-requests-hold-result-memory.md) | Fixed. Without a factor for the copies, 19 mismatches of 300 KB held 60 MiB |
 | Results of `IN` waves, unpaged results | 1/32 each | Held. A wave learns of an underestimate only after its reads |
 | Unsent responses | 1/32, from 128 KiB on a connection | Held. A backlogged connection now also discards underestimated responses from 16 KiB |
-| Counter rounds | 1/32 | [Fixed](../bugs/overload/counter-rounds-exhaust-memory.md) |
+| Counter rounds | The same | [Fixed](../bugs/overload/counter-rounds-exhaust-memory.md) |
 | The reads of a counter deletion | 1 MiB for each request | **Open**: not charged to its permit, and not reproduced |
-| Blocks that a repeated read retains | About its result | [Fixed](../bugs/overload/grouped-reads-retain-the-partition.md) |
+| Blocks that a repeated read retains | Three times its result, and [4 MiB](../bugs/overload/deleted-heads-starve-grouped-reads.md) | [Fixed](../bugs/overload/grouped-reads-retain-the-partition.md) |
 | Disk buffers, snapshots, unfinished writes | 1/32, the memtables' size, 1/32 | Held |
 | Memory that waiting misses lend | Their own permits, up to three pools | [Fixed](../bugs/overload/lent-memory-exceeds-limit.md) |
 | Internode calls in send queues | 1/4 for all connections | Held |
-| Internode responses | Four times a connection's share | [Fixed](../bugs/overload/responses-for-a-paused-coordinator.md) |
+| Internode responses | Four times a connection's share, or 1/8 if that is more | [Fixed](../bugs/overload/responses-for-a-paused-coordinator.md) |
 | Payloads of internode handlers | 32 MiB, whatever the budget is | Held |
 | HTTP requests | 256 of 64 KiB | Held |
 | Indexes, the schema, a row that appends have grown | None | **Open** |

@@ -320,11 +320,6 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, UnflushedSo
         CO_ASSIGN_OR_RETURN(const MergedBlock block,
                             co_await reader->read_block(builder.get_needed_range()));
         stored = {block.entries, block.range};
-        if (retained_blocks) {
-          retained_blocks->add_block(
-              collect_versions().merge_blocks(*stored, point, header.tombstone, merged_entries),
-              point);
-        }
       }
       if (get_write_count(key.hash) != write_count) {
         if (!retained_blocks) break;
@@ -335,12 +330,17 @@ Task<Result<>> ReadPath::merge_partition(const ReadCommand& command, UnflushedSo
 
       const BlockView block = versions.merge_blocks(stored.value_or(BlockView()), point,
                                                     header.tombstone, merged_entries);
+      if (retained_blocks && reads_sstables) retained_blocks->add_block(block, point);
       if (uses_cache() && !is_collecting) cache_.insert_block(key, encoded_header, block, point);
       builder.consume_block(block.entries, block.range);
       follows_deletion =
           starts_with_marker(block.entries) || (header.tombstone && block.entries.empty());
     }
-    if (!retained_blocks) retained_blocks = std::make_unique<RetainedBlocks>(command);
+    if (retained_blocks) {
+      retained_blocks->increase_spare_row_count();
+    } else {
+      retained_blocks = std::make_unique<RetainedBlocks>(command);
+    }
   }
 }
 

@@ -9,6 +9,9 @@ namespace {
 
 // A gap between two blocks costs about this much.
 constexpr size_t kMinOmittedBytes = 256;
+// Once this much was added with an increased number of spare rows, that returns to its minimum.
+constexpr size_t kMaxRefilledBytes = 4_MiB;
+constexpr size_t kMaxSpareRowCount = 4096;
 
 }  // namespace
 
@@ -34,8 +37,13 @@ void RetainedBlocks::add_block(BlockView block, ReadPoint point) {
   }
 }
 
+void RetainedBlocks::increase_spare_row_count() {
+  spare_row_count_ = std::min(4 * spare_row_count_, kMaxSpareRowCount);
+}
+
 void RetainedBlocks::add_group_heads(Bytes entries, PositionRange range) {
   if (group_component_count_ == 0) return add_range(entries, range);
+  if (refilled_bytes_ >= kMaxRefilledBytes) spare_row_count_ = kMinSpareRowCount;
   std::string start(range.start);
   EntryCursor entry(entries);
   for (entry.advance_past(start); entry.is_valid() && entry.get_position() < range.end;) {
@@ -44,13 +52,20 @@ void RetainedBlocks::add_group_heads(Bytes entries, PositionRange range) {
     entry.advance();
     if (!is_head) continue;
     const Bytes group = get_prefix(head, group_component_count_);
+    Bytes last_row = head;
+    size_t spare_count = 0;
     size_t omitted_bytes = 0;
     for (; entry.is_valid() && has_prefix(entry.get_position(), group); entry.advance()) {
       omitted_bytes += entry.get_bytes().size();
+      if (spare_count < spare_row_count_ && entry.is_row() && entry.get_row().is_live(now_)) {
+        ++spare_count;
+        last_row = entry.get_position();
+        omitted_bytes = 0;
+      }
     }
     if (omitted_bytes < kMinOmittedBytes) continue;
-    const std::string head_end = std::string(get_row_prefix(head)) + kAfterSuffix;
-    add_range(entries, intersect_range({start, head_end}, range));
+    const std::string end = std::string(get_row_prefix(last_row)) + kAfterSuffix;
+    add_range(entries, intersect_range({start, end}, range));
     start = std::string(group) + kAfterSuffix;
   }
   add_range(entries, {start, range.end});
@@ -61,6 +76,7 @@ void RetainedBlocks::add_range(Bytes entries, PositionRange range) {
   if (range.is_empty() || find_block(point)) return;
   ByteBuffer clipped;
   merge_entries({&entries, 1}, {.range = range}, clipped);
+  if (spare_row_count_ > kMinSpareRowCount) refilled_bytes_ += clipped.size();
   add_clipped_block({clipped, range}, point);
 }
 

@@ -6,6 +6,8 @@
 
 **Fix.** It checks again before a response of over 16 KiB to a read, a forwarded read, a multi-read or a scan, and answers `overloaded` instead. The peak was then 154 MiB, as when idle.
 
-**Cost.** A burst of large uncached reads can fail on a slow link, as cached ones did before.
+The first limit was 16 MiB for each connection, although a coordinator with gigabytes for each core admits more. It is now an eighth of the core's memory, if that is more.
 
-**Test.** `test_responses_for_a_paused_coordinator_stay_within_the_memory_limit`, for the first kind only.
+**Cost.** A burst of large uncached reads that the coordinator has underestimated can fail on a slow link, as cached ones did before.
+
+**Tests.** `test_responses_for_a_paused_coordinator_stay_within_the_memory_limit` for the first kind, and `LargeResponseTest` for the others, also on healthy and slow links.

@@ -1,5 +1,6 @@
 #include "replication/counters/counter_leader.h"
 
+#include "base/checksum.h"
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
 #include "model/table_change.h"
@@ -12,6 +13,11 @@ namespace {
 
 // A request joins a batch only up to this size.
 constexpr size_t kMaxBatchBytes = 32_KiB;
+// And only up to this many counters in its rows, since a round reads and writes all that are in
+// use.
+constexpr size_t kMaxBatchCounterCount = 16384;
+// With at most this many columns, kMaxBatchBytes keeps a batch far below the limits of a round.
+constexpr size_t kMaxUncountedColumnCount = 16;
 // Batches outlive the requests that time out, so admission control does not bound them.
 constexpr size_t kMaxQueuedBytes = 8_MiB;
 constexpr size_t kBatchOverheadBytes = 512;
@@ -43,6 +49,14 @@ Task<size_t> count_cells(Bytes partitions) {
     }
   }
   co_return count;
+}
+
+absl::InlinedVector<uint64_t, 1> compute_row_hashes(Bytes partition) {
+  absl::InlinedVector<uint64_t, 1> hashes;
+  for (EntryCursor entry(parse_partition(partition).entries); entry.is_valid(); entry.advance()) {
+    if (entry.is_row()) hashes.push_back(compute_hash(entry.get_position(), 0));
+  }
+  return hashes;
 }
 
 std::unexpected<Error> make_memory_error() {
@@ -83,10 +97,23 @@ Task<Result<>> CounterLeader::apply_deltas(Mutation mutation, RequestOptions opt
   const auto [queue, is_idle] =
       queues_.try_emplace({mutation.key.table_id, std::string(mutation.key.bytes)});
   auto& batches = queue->second;
+  const TableSchema* const table = directory_.find_table(mutation.key.table_id);
+  const size_t column_count = table == nullptr ? 0 : table->columns.size();
+  absl::InlinedVector<uint64_t, 1> row_hashes;
+  if (column_count > kMaxUncountedColumnCount && mutation.partition.size() <= kMaxBatchBytes) {
+    row_hashes = compute_row_hashes(mutation.partition);
+  }
+  const auto has_room_for_rows = [&](const Batch& batch) {
+    const size_t new_row_count = std::ranges::count_if(
+        row_hashes, [&](uint64_t hash) { return !batch.row_hashes.contains(hash); });
+    return new_row_count == 0 ||
+           (batch.row_hashes.size() + new_row_count) * column_count <= kMaxBatchCounterCount;
+  };
   auto entry = std::ranges::find_if(batches, [&](const std::shared_ptr<Batch>& batch) {
     return batch->options.consistency == options.consistency &&
            batch->options.schema_epoch == options.schema_epoch &&
-           batch->partitions.size() + mutation.partition.size() <= kMaxBatchBytes;
+           batch->partitions.size() + mutation.partition.size() <= kMaxBatchBytes &&
+           has_room_for_rows(*batch);
   });
   if (entry == batches.end()) {
     entry = batches.insert(entry, std::make_shared<Batch>());
@@ -99,6 +126,7 @@ Task<Result<>> CounterLeader::apply_deltas(Mutation mutation, RequestOptions opt
   const std::shared_ptr<Batch> batch = *entry;
   batch->options.deadline = std::max(batch->options.deadline, options.deadline);
   batch->options.creation_time = std::min(batch->options.creation_time, options.creation_time);
+  batch->row_hashes.insert(row_hashes.begin(), row_hashes.end());
   queued_bytes_ -= batch->partitions.size();
   append_sized_bytes(batch->partitions, mutation.partition);
   queued_bytes_ += batch->partitions.size();
@@ -240,7 +268,13 @@ Task<Result<>> CounterLeader::read_all_versions(const PartitionKey& key, Request
 
 Task<Result<>> CounterLeader::run_round(const PartitionId& partition_id, Token token,
                                         Batch& batch) {
-  ResultMemory::Reservation memory(round_memory_);
+  // The plan only selects the memory pool. try_round() reports an unavailable level.
+  CO_ASSIGN_OR_RETURN(const auto map,
+                      find_replica_map({partition_id.first, token, partition_id.second}));
+  ReplicaPlan plan;
+  std::ignore = directory_.plan_request(*map, token, select_read_level(batch.options.consistency),
+                                        Operation::read, plan);
+  ResultMemory::Reservation memory(round_memory_, plan);
   while (true) {
     Result<> status = co_await try_round(partition_id, token, batch, memory);
     if (!memory.has_failed()) [[likely]]

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <list>
 #include <set>
 
@@ -40,6 +42,7 @@ class CounterLeader {
   struct Batch {
     RequestOptions options;  // With the latest deadline and the earliest creation time.
     ByteBuffer partitions;   // Each with its size.
+    absl::flat_hash_set<uint64_t> row_hashes;  // Only of a table with many counters.
     Event is_finished;
     Result<> status;
     bool has_started_write = false;

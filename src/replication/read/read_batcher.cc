@@ -146,7 +146,8 @@ void ReadBatcher::start_planned_read(BatchedRead& read, const ReadPlan& plan, Ch
     }
     if (const size_t size = cached_result_.partition.size();
         size > ResultMemory::kMaxUnreservedBytes) [[unlikely]] {
-      read.early_result_permit_ = single_reader_.get_result_memory().try_acquire(size);
+      read.early_result_permit_ =
+          single_reader_.get_result_memory().select_pool(plan).try_acquire(size);
       // Without memory, the cache is read again after the check.
       checked.has_early_result = static_cast<bool>(read.early_result_permit_);
     }
@@ -293,6 +294,8 @@ DetachedTask ReadBatcher::run_miss(CheckedRead checked, const ReadPlan& plan, Ch
   BatchedRead& read = *checked.read;
   PendingMiss miss{&read, *plan.replicas[0].replica, get_cached_time()};
   checked.miss = &miss;
+  // `plan` is valid only until the first suspension.
+  ResultMemory::Pool& memory_pool = single_reader_.get_result_memory().select_pool(plan);
   add_check(checked, plan, batch);
   Result<ReadResult> result = co_await local_replica_.read_partition(
       {.command = read.command, .coordinator = plan.replicas[0].node, .versions = plan.versions});
@@ -308,7 +311,7 @@ DetachedTask ReadBatcher::run_miss(CheckedRead checked, const ReadPlan& plan, Ch
   Semaphore::Permit permit;
   if (result && result->partition.size() > ResultMemory::kMaxUnreservedBytes &&
       !miss.is_checked.is_set()) [[unlikely]] {
-    permit = single_reader_.get_result_memory().try_acquire(result->partition.size());
+    permit = memory_pool.try_acquire(result->partition.size());
     if (!permit) {
       *result = {};
       co_await miss.is_checked.wait();

@@ -49,7 +49,7 @@ Task<Result<ReadResult>> SingleReader::execute_read(PartitionRead read, CacheSta
 
   // A replica that cannot confirm a check answers as in a digest read. If that leaves the read
   // undecided, a digest round follows.
-  ResultMemory::Reservation memory(result_memory_);
+  ResultMemory::Reservation memory(result_memory_, plan);
   bool is_tracked = plan.is_tracked;
   const auto prepare_next_round = [&] {
     if (memory.has_failed()) return;

@@ -2,6 +2,8 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
 #include "model/partition_format.h"
@@ -885,6 +887,87 @@ TEST_F(CounterTest, IncrementThatNoLeaderCanReadIsAReplicaFailure) {
   const Result<ByteBuffer> reply = add_delta(0, 1);
   ASSERT_FALSE(reply);
   EXPECT_EQ(reply.error().code, ErrorCode::replica_failure) << reply.error().message;
+}
+
+// A table with many counters in each row. All requests go to node 0.
+class WideCounterTest : public CounterTest {
+ protected:
+  static constexpr int kColumnCount = 200;
+
+  void SetUp() override {
+    CounterTest::SetUp();
+    std::string columns;
+    for (int index = 0; index < kColumnCount; ++index) {
+      columns += fmt::format("n{} counter, ", index);
+      all_assignments += fmt::format("{}n{} += 1", index == 0 ? "" : ", ", index);
+    }
+    ASSERT_OK(execute_query(
+        0, fmt::format("CREATE TABLE ks.wide (k int, c int, {} PRIMARY KEY (k, c))", columns)));
+    simulation.run_for(1s);
+  }
+  // Returns at once. `errors` receives the message of a failure.
+  void start_query(std::string text, ConsistencyLevel consistency) {
+    ++pending_count;
+    cluster.get_client_machine().spawn_task([this, text = std::move(text),
+                                             consistency]() -> Task<> {
+      ByteBuffer frame;
+      protocol::append_request_frame(frame, 0,
+                                     protocol::QueryRequest{text, {.consistency = consistency}});
+      const DirectReply reply =
+          co_await send_direct_request(cluster.get_machine(0).get_address(), std::move(frame), 30s);
+      if (!reply.message) errors.push_back(reply.message.error().message);
+      --pending_count;
+    });
+  }
+  void wait_for_queries() {
+    ASSERT_TRUE(simulation.run_until([&] { return pending_count == 0; }, 1min));
+  }
+
+  std::string all_assignments;
+  int pending_count = 0;
+  std::vector<std::string> errors;
+};
+
+// Together, the rows have more counters than one round may read.
+TEST_F(WideCounterTest, CoalescedIncrementsStayWithinTheLimitOfARound) {
+  constexpr int kRowCount = 360;
+  for (int row = 0; row < kRowCount; ++row) {
+    ASSERT_OK(execute_query(
+        0, fmt::format("UPDATE ks.wide SET {} WHERE k = 0 AND c = {}", all_assignments, row)));
+  }
+  for (size_t node = 0; node < 3; ++node) {
+    DiskOptions& disk = cluster.get_machine(node).get_disk().get_options();
+    disk.min_latency = disk.max_latency = 20ms;
+  }
+  for (int first_row = 0; first_row < kRowCount; first_row += 10) {
+    std::vector<int> rows(10);
+    std::iota(rows.begin(), rows.end(), first_row);
+    start_query(
+        fmt::format("UPDATE ks.wide USING TIMEOUT 10s SET n0 += 1 WHERE k = 0 AND c IN ({})",
+                    fmt::join(rows, ",")),
+        quorum);
+  }
+  wait_for_queries();
+  EXPECT_THAT(errors, testing::IsEmpty());
+}
+
+TEST_F(WideCounterTest, RoundsThatWaitForAPausedReplicaDoNotDelayQuorumIncrements) {
+  constexpr int kBlockedCount = 12;
+  cluster.get_machine(2).pause_process();
+  for (int key = 1; key <= kBlockedCount; ++key) {
+    start_query(
+        fmt::format(
+            "UPDATE ks.wide USING TIMEOUT 2s SET {} WHERE k = {} AND c IN (0, 1, 2, 3, 4, 5, 6, 7)",
+            all_assignments, key),
+        all);
+  }
+  simulation.run_for(100ms);
+  for (int key = 100; key < 110; ++key) {
+    EXPECT_OK(execute_query(
+        0, fmt::format("UPDATE ks.wide SET {} WHERE k = {} AND c = 0", all_assignments, key)));
+  }
+  EXPECT_EQ(pending_count, kBlockedCount);
+  wait_for_queries();
 }
 
 }  // namespace

@@ -43,9 +43,10 @@ void ReplicaCluster::add_node(const NodeLayout& layout) {
 }
 
 void ReplicaCluster::create_node(const NodeLayout& layout) {
-  nodes_.push_back(
-      {simulation.add_machine({.core_count = layout.core_count, .disk = {.sector_bytes = 512}}),
-       layout.datacenter});
+  nodes_.push_back({simulation.add_machine({.core_count = layout.core_count,
+                                            .memory_bytes_per_core = layout.memory_bytes_per_core,
+                                            .disk = {.sector_bytes = 512}}),
+                    layout.datacenter});
 }
 
 void ReplicaCluster::start_node(size_t index) {

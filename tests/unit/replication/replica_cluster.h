@@ -21,6 +21,7 @@ inline PartitionKey make_partition_key(Bytes key) { return {kTableId, compute_to
 struct NodeLayout {
   uint32_t core_count = 2;
   std::string datacenter = "east";
+  size_t memory_bytes_per_core = 64_MiB;
 };
 
 // Simulated nodes that run everything up to the replication layer, with one keyspace. Nodes are

@@ -377,6 +377,22 @@ TEST(RetainedBlocksTest, SkippedRowsAreOmitted) {
   }
 }
 
+TEST(RetainedBlocksTest, SpareRowsIncreaseAfterADiscardedPass) {
+  std::vector<Change> changes;
+  changes.reserve(100);
+  for (uint16_t index = 0; index < 100; ++index) {
+    changes.push_back({.position = make_row_position(0, index), .liveness = {1}});
+  }
+  const ByteBuffer partition = encode_changes(changes);
+  for (const uint16_t spare_count : {2, 8}) {
+    RetainedBlocks blocks({.slice = {.group_component_count = 1}});
+    if (spare_count > 2) blocks.increase_spare_row_count();
+    blocks.add_block({parse_partition(partition).entries}, {});
+    EXPECT_TRUE(blocks.find_block({get_row_prefix(make_row_position(0, 99 - spare_count))}));
+    EXPECT_FALSE(blocks.find_block({get_row_prefix(make_row_position(0, 98 - spare_count))}));
+  }
+}
+
 TEST(RetainedBlocksTest, DeletedRangeTakesOneBlock) {
   for (const bool is_reversed : {false, true}) {
     RetainedBlocks blocks({.slice = {.is_reversed = is_reversed}});

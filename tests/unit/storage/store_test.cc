@@ -193,6 +193,43 @@ TEST_F(StoreTest, PartialReadUnderConstantWritesReturnsTheCurrentState) {
   }
 }
 
+// Several heads are deleted during each disk read.
+TEST_F(StoreTest, GroupedReadEndsWhileItsHeadsAreDeleted) {
+  constexpr uint8_t kGroupCount = 200;
+  constexpr uint16_t kVersionCount = 100;
+  const PartitionKey key = make_key("key");
+  append_rows(key, kGroupCount, 0, kVersionCount);
+  ASSERT_OK(flush_memtables());
+  DiskOptions& disk = machine_.get_disk().get_options();
+  disk.min_latency = disk.max_latency = 1ms;
+  const ReadCommand command{
+      .key = key, .slice = {.group_component_count = 1}, .bypass_cache = true};
+  bool is_reading = true;
+  int deletion_count = 0;
+  const auto delete_heads = [&]() -> Task<> {
+    for (; is_reading && deletion_count < kGroupCount * (kVersionCount - 1); ++deletion_count) {
+      const ByteBuffer mutation = encode_changes(
+          {{.kind = Change::Kind::row_deletion,
+            .position = make_row_position(deletion_count * 77 % kGroupCount,
+                                          kVersionCount - 1 - deletion_count / kGroupCount),
+            .liveness = {1'000'000, 1}}});
+      EXPECT_OK(store_->submit_write({key, mutation}, {}, nullptr));
+      store_->expedite_sync();
+      co_await sleep_for(250us);
+    }
+  };
+  run_task([&]() -> Task<> {
+    WaitGroup writer;
+    writer.spawn(delete_heads());
+    ReadResult result;
+    EXPECT_OK(co_await store_->read_partition(command, result));
+    is_reading = false;
+    EXPECT_LT(deletion_count, 10 * kGroupCount);
+    EXPECT_EQ(result.live_row_count, kGroupCount);
+    co_await writer.wait();
+  });
+}
+
 TEST_F(StoreTest, HoldsFourTimesItsMemoryWithinBudget) {
   constexpr int kPartitionCount = 2000;
   const ByteBuffer row = encode_row(0, 0, 4200);
