@@ -127,6 +127,8 @@ class RpcService {
   // Bounds the memory of handlers that suspend. Returns an empty permit, after answering
   // `overloaded`, if too many are running.
   Semaphore::Permit admit_call(const Responder& responder, size_t payload_size);
+  // Returns whether `endpoint` answers an empty call on `lane` before `deadline`.
+  Task<bool> probe_peer(const Endpoint& endpoint, Lane lane, MonotonicTime deadline);
   // Returns the response's payload. Errors: as call().
   Task<Result<ByteBuffer>> call_raw(Endpoint endpoint, Verb verb, ByteBuffer payload,
                                     MonotonicTime deadline);

@@ -8,6 +8,11 @@ namespace {
 
 // Longer than the news of a planned stop takes to reach all nodes.
 constexpr Duration kAvoidanceDuration = 2s;
+// A leader behind a broken link stays up. It gets no deltas once its last answer is this old.
+constexpr Duration kMaxAnswerAge = 250ms;
+// A probe waits for the smaller of this time and this share of the request's remaining time.
+constexpr Duration kMaxProbeTimeout = 250ms;
+constexpr int kProbeTimeoutDivisor = 8;
 
 // Whether a leader has applied nothing, for a reason that another one may not have.
 bool can_try_next_replica(const Result<>& status) {
@@ -41,6 +46,9 @@ Task<Result<>> IncrementRouter::route_deltas(const ReplicaMap& replica_map, Muta
   while (!targets.replicas.empty()) {
     auto* const best = std::ranges::min_element(targets.replicas, {}, get_cost);
     const PlannedReplica target = *best;
+    if (targets.replicas.size() > 1 && needs_probe(target)) {
+      if (!co_await probe_leader(target, options.deadline)) continue;
+    }
     targets.replicas.erase(best);
     if (!target.is_live) continue;
     status = co_await send_deltas(target, replica_map, mutation, options);
@@ -64,6 +72,32 @@ bool IncrementRouter::should_avoid(NodeId node) const {
          (entry != refusal_times_.end() && get_cached_time() < entry->second + kAvoidanceDuration);
 }
 
+// A probe of another datacenter would add a long round trip.
+bool IncrementRouter::needs_probe(const PlannedReplica& target) const {
+  if (!target.is_live || !target.is_in_local_datacenter || should_avoid(target.node)) return false;
+  const auto entry = answer_times_.find(target.replica);
+  return entry == answer_times_.end() || get_cached_time() >= entry->second + kMaxAnswerAge;
+}
+
+Task<bool> IncrementRouter::probe_leader(const PlannedReplica& target,
+                                         MonotonicTime request_deadline) {
+  const MonotonicTime now = get_monotonic_time();
+  const Duration timeout =
+      std::min(kMaxProbeTimeout, (request_deadline - now) / kProbeTimeoutDivisor);
+  const bool has_answered = co_await cluster_.get_rpc().probe_peer(
+      *target.replica->get_remote_endpoint(), get_increment_verb().lane, now + timeout);
+  (has_answered ? answer_times_[target.replica] : refusal_times_[target.node]) = get_cached_time();
+  co_return has_answered;
+}
+
+rpc::Verb IncrementRouter::get_increment_verb() const {
+  rpc::Verb verb = kIncrementVerb;
+  if (get_min_protocol_version(cluster_.get_metadata()->get_schema()) < 8) {
+    verb.lane = rpc::Lane::foreground;
+  }
+  return verb;
+}
+
 Task<Result<>> IncrementRouter::send_deltas(const PlannedReplica& target,
                                             const ReplicaMap& replica_map, Mutation mutation,
                                             RequestOptions options) {
@@ -77,18 +111,16 @@ Task<Result<>> IncrementRouter::send_deltas(const PlannedReplica& target,
                                  .placement_version = replica_map.get_version(),
                                  .operation = encoded,
                                  .schema_epoch = options.schema_epoch};
-  rpc::Verb verb = kIncrementVerb;
-  if (get_min_protocol_version(cluster_.get_metadata()->get_schema()) < 8) {
-    verb.lane = rpc::Lane::foreground;
-  }
   Result<ByteBuffer> response = co_await cluster_.get_rpc().call_raw(
-      *target.replica->get_remote_endpoint(), verb, serialize(request), options.deadline);
+      *target.replica->get_remote_endpoint(), get_increment_verb(), serialize(request),
+      options.deadline);
   if (!response) {
     if (response.error().code == ErrorCode::not_ready)
       refusal_times_[target.node] = get_cached_time();
     gate_.follow_refusal(*target.replica, response.error());
     co_return std::unexpected(std::move(response.error()));
   }
+  answer_times_[target.replica] = get_cached_time();
   const Bytes outcome = *response;
   if (outcome.starts_with(static_cast<char>(ForwardedOutcome::success))) co_return {};
   co_return std::unexpected(rpc::parse_error(outcome.substr(outcome.empty() ? 0 : 1)));

@@ -26,8 +26,13 @@ class IncrementRouter {
                                RequestOptions options);
 
  private:
-  // Whether `node` may be about to exit, which would leave the outcome of an increment unknown.
+  // Whether `node` may be about to exit or be unreachable, which would leave the outcome of an
+  // increment unknown.
   bool should_avoid(NodeId node) const;
+  bool needs_probe(const PlannedReplica& target) const;
+  // Returns whether `target` has answered. Otherwise it is avoided.
+  Task<bool> probe_leader(const PlannedReplica& target, MonotonicTime request_deadline);
+  rpc::Verb get_increment_verb() const;
   Task<Result<>> send_deltas(const PlannedReplica& target, const ReplicaMap& replica_map,
                              Mutation mutation, RequestOptions options);
 
@@ -38,6 +43,7 @@ class IncrementRouter {
   HotKeyMonitor& hot_keys_;
   CounterLeader& leader_;
   std::map<NodeId, MonotonicTime> refusal_times_;
+  std::map<const Replica*, MonotonicTime> answer_times_;
 };
 
 }  // namespace widecore::replication

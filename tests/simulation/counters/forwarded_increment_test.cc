@@ -129,6 +129,18 @@ TEST_F(ForwardedIncrementTest, SurvivesTheFencesOfATopologyChange) {
       1min));
 }
 
+TEST_F(ForwardedIncrementTest, AvoidsALeaderBehindABrokenLink) {
+  start_clients();
+  is_stopping = true;
+  ASSERT_TRUE(simulation.run_until([&] { return running_client_count == 0; }, 1min));
+  is_stopping = false;
+  // Node 0 stays up for the other nodes, so it is never marked down.
+  simulation.partition_machines(cluster.get_machine(kCoordinator), cluster.get_machine(0));
+  simulation.run_for(500ms);
+  start_clients();
+  simulation.run_for(8s);
+}
+
 TEST_F(ForwardedIncrementTest, SurvivesChangesOfOtherColumns) {
   start_clients();
   add_and_drop_columns();
