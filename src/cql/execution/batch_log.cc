@@ -68,6 +68,14 @@ bool is_table_retired(const Schema& schema, std::string_view keyspace, std::stri
   return table_id < schema.next_table_id && (table == nullptr || table->table_id != table_id);
 }
 
+// Whether only snapshots have a use for `batch`.
+bool is_batch_reduced(const Schema& schema, const StoredBatch& batch) {
+  return std::ranges::all_of(batch.mutations, [&](const StoredMutation& stored) {
+    return !stored.alias_uuid &&
+           is_table_retired(schema, stored.keyspace, stored.table, stored.table_id);
+  });
+}
+
 }  // namespace
 
 BatchLog::BatchLog(cluster::ClusterService& cluster, replication::Coordinator& coordinator,
@@ -458,7 +466,7 @@ Task<Result<BatchLog::Record>> BatchLog::replay_mutations(const StoredBatch& bat
   co_return std::unexpected(status.error());
 }
 
-Task<Result<>> BatchLog::finish_replay(const StoredBatch& batch, Record record) {
+Task<Result<>> BatchLog::check_dropped_tables(const StoredBatch& batch, const Record& record) {
   std::set<TableId> table_ids;
   for (const StoredMutation& stored : batch.mutations) {
     if (table_ids.insert(stored.table_id).second &&
@@ -468,6 +476,41 @@ Task<Result<>> BatchLog::finish_replay(const StoredBatch& batch, Record record) 
         CO_RETURN_IF_ERROR(co_await check_dropped_table_(stored.table_id, deleted_row));
       }
     }
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> BatchLog::reduce_record(const StoredBatch& batch, const Record& record, Cell cell) {
+  const auto metadata = cluster_.get_metadata();
+  const Schema& schema = metadata->get_schema();
+  if (is_batch_reduced(schema, batch)) co_return Result<>();
+  StoredBatch reduced_batch{.creation_time = batch.creation_time,
+                            .local_datacenter = batch.local_datacenter};
+  for (const StoredMutation& stored : batch.mutations) {
+    co_await yield_if_needed();
+    if (!is_table_retired(schema, stored.keyspace, stored.table, stored.table_id)) continue;
+    reduced_batch.mutations.push_back(
+        {stored.keyspace, stored.table, stored.table_id, stored.key, stored.partition});
+  }
+  const ByteBuffer value = co_await encode_batch(std::move(reduced_batch), schema);
+  cell.value = value;
+  for (const RowKey& row : std::views::reverse(record)) {
+    CO_RETURN_IF_ERROR(co_await retained_batches_.retain_record(
+        row.keyspace, {row.table_id, compute_token(row.bucket_key), row.bucket_key}, row.position,
+        row.write_consistency));
+    cell.liveness = {row.timestamp + 1};
+    replication::RequestOptions options = make_background_options();
+    options.is_replay = true;  // No size limit applies.
+    CO_RETURN_IF_ERROR(co_await write_row(row, encode_row(row.position, {&cell, 1}, {}), options));
+  }
+  co_return Result<>();
+}
+
+Task<Result<>> BatchLog::finish_replay(const StoredBatch& batch, Record record, Cell cell,
+                                       ReplayGoal goal) {
+  if (const Result<> status = co_await check_dropped_tables(batch, record); !status) {
+    CO_RETURN_IF_ERROR(co_await reduce_record(batch, record, cell));
+    co_return goal == ReplayGoal::deleted_record ? status : Result<>();
   }
   replayed_batch_count_.increment();
   co_return co_await delete_record(std::move(record));
@@ -494,14 +537,21 @@ Task<Result<bool>> BatchLog::check_record_exists(const RowKey& row) {
   options.consistency = row.write_consistency;
   CO_ASSIGN_OR_RETURN(const ReadResult result,
                       co_await coordinator_.read(*replica_map, command, options));
-  co_return result.live_row_count != 0;
+  for (EntryCursor entry(parse_partition(result.partition).entries); entry.is_valid();
+       entry.advance()) {
+    Cell cell;
+    if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
+    CO_ASSIGN_OR_RETURN(const StoredBatch batch, co_await decode_batch(cell.value));
+    co_return has_alias_mutation(batch);
+  }
+  co_return false;
 }
 
 // A part is applied only once the stored record has the read table of each alias. The removal of
 // that table follows a later switch, and first completes the record. So a batch that has begun is
 // never discarded.
 Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, StoredBatch batch,
-                                            ConsistencyLevel record_consistency) {
+                                            ConsistencyLevel record_consistency, ReplayGoal goal) {
   ByteBuffer value;
   std::optional<Record> applied_record;
   while (true) {
@@ -545,11 +595,16 @@ Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, StoredBatch b
         co_await write_row(extended_row, encode_row(row.position, {&cell, 1}, {}), options));
     applied_record.reset();
   }
-  co_return co_await finish_replay(batch, std::move(*applied_record));
+  co_return co_await finish_replay(batch, std::move(*applied_record), cell, goal);
 }
 
 Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, const StoredBatch& batch,
-                                      ConsistencyLevel read_consistency) {
+                                      ConsistencyLevel read_consistency, ReplayGoal goal) {
+  // It has nothing to apply, so purge rounds may pass it.
+  if (is_batch_reduced(cluster_.get_metadata()->get_schema(), batch)) {
+    if (goal == ReplayGoal::applied_mutations) co_return Result<>();
+    co_return co_await finish_replay(batch, Record(1, row), cell, goal);
+  }
   // No part is applied before the record is as durable as the batch's own level requires. A local
   // quorum may be one disk, whose loss would leave the batch partial.
   if (read_consistency == ConsistencyLevel::local_quorum &&
@@ -566,15 +621,15 @@ Task<Result<>> BatchLog::replay_batch(RowKey row, Cell cell, const StoredBatch& 
       co_await is_batch_obsolete(batch, read_row, encode_row(row.position, {&cell, 1}, {})));
   if (is_obsolete) co_return co_await discard_batch(batch, row, "a purge round has passed it");
   if (has_alias_mutation(batch)) {
-    co_return co_await replay_alias_batch(row, cell, batch, read_row.write_consistency);
+    co_return co_await replay_alias_batch(row, cell, batch, read_row.write_consistency, goal);
   }
   CO_ASSIGN_OR_RETURN(Record record, co_await replay_mutations(batch, row, cell));
-  co_return co_await finish_replay(batch, std::move(record));
+  co_return co_await finish_replay(batch, std::move(record), cell, goal);
 }
 
 // The read repairs the row to a quorum first, so a replay that has begun is always completed.
 Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
-                                       replication::RequestOptions options,
+                                       replication::RequestOptions options, ReplayGoal goal,
                                        std::optional<Uuid> alias_uuid) {
   ReadCommand command{.key = {row.table_id, compute_token(row.bucket_key), row.bucket_key},
                       .slice = {.ranges = ranges},
@@ -601,7 +656,7 @@ Task<Result<>> BatchLog::replay_bucket(RowKey row, const ReplicaMap& replica_map
           std::ranges::count(batch->mutations, alias_uuid, &StoredMutation::alias_uuid) == 0) {
         continue;
       }
-      const Result<> outcome = co_await replay_batch(row, cell, *batch, options.consistency);
+      const Result<> outcome = co_await replay_batch(row, cell, *batch, options.consistency, goal);
       if (!outcome) status = outcome;
     }
     if (!result.has_more) co_return status;
@@ -625,12 +680,14 @@ Task<Result<>> BatchLog::replay_table(const TableSchema& table, ByteBuffer range
         metadata->get_owning_core(node, token) != get_core_id()) {
       continue;
     }
-    Result<> outcome = co_await replay_bucket(row, *replica_map, ranges,
-                                              {.consistency = ConsistencyLevel::quorum});
+    Result<> outcome =
+        co_await replay_bucket(row, *replica_map, ranges, {.consistency = ConsistencyLevel::quorum},
+                               ReplayGoal::deleted_record);
     if (!outcome && outcome.error().code == ErrorCode::unavailable &&
         replica_map->get_settings().datacenter_factors.size() > 1) {
       outcome = co_await replay_bucket(row, *replica_map, ranges,
-                                       {.consistency = ConsistencyLevel::local_quorum});
+                                       {.consistency = ConsistencyLevel::local_quorum},
+                                       ReplayGoal::deleted_record);
     }
     if (!outcome) status = outcome;
     co_await yield_if_needed();
@@ -639,14 +696,15 @@ Task<Result<>> BatchLog::replay_table(const TableSchema& table, ByteBuffer range
 }
 
 Task<Result<>> BatchLog::replay_from_all_replicas(const TableSchema& table,
-                                                  const ReplicaMap& replica_map, Bytes ranges) {
+                                                  const ReplicaMap& replica_map, Bytes ranges,
+                                                  ReplayGoal goal) {
   for (int bucket = 0; bucket < kBucketCount; ++bucket) {
     RowKey row{table.keyspace, table.table_id, make_bucket_key(bucket)};
     const auto replicas = replica_map.get_replicas(compute_token(row.bucket_key));
     if (replicas.empty()) continue;
     replication::RequestOptions options;
     require_replicas(options, replicas);
-    CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), replica_map, ranges, options));
+    CO_RETURN_IF_ERROR(co_await replay_bucket(std::move(row), replica_map, ranges, options, goal));
   }
   co_return Result<>();
 }
@@ -657,7 +715,8 @@ Task<Result<>> BatchLog::complete_stored_batches() {
   append_time_range(ranges, 0);
   for (const auto& table : list_batch_logs(metadata->get_schema())) {
     const auto replica_map = metadata->find_replica_map(table->keyspace);
-    CO_RETURN_IF_ERROR(co_await replay_from_all_replicas(*table, *replica_map, ranges));
+    CO_RETURN_IF_ERROR(co_await replay_from_all_replicas(*table, *replica_map, ranges,
+                                                         ReplayGoal::deleted_record));
     for (int bucket = 0; bucket < kBucketCount; ++bucket) {
       const auto replicas = replica_map->get_replicas(compute_token(make_bucket_key(bucket)));
       if (replicas.empty()) continue;
@@ -708,9 +767,10 @@ Task<Result<>> BatchLog::complete_alias_batches(const TableSchema& alias) {
       std::vector<Task<Result<>>> replays;
       for (; bucket != ranges_by_bucket.end() && replays.size() < kConcurrentBucketCount;
            ++bucket) {
-        replays.push_back(replay_bucket(
-            {table->keyspace, table->table_id, bucket->first}, *replica_map, bucket->second,
-            {.consistency = ConsistencyLevel::each_quorum}, alias.uuid));
+        replays.push_back(replay_bucket({table->keyspace, table->table_id, bucket->first},
+                                        *replica_map, bucket->second,
+                                        {.consistency = ConsistencyLevel::each_quorum},
+                                        ReplayGoal::applied_mutations, alias.uuid));
       }
       for (const Result<>& status : co_await when_all(std::move(replays))) {
         CO_RETURN_IF_ERROR(status);
@@ -792,7 +852,8 @@ Task<Result<WallSeconds>> BatchLog::settle_batches(WallSeconds time) {
     append_time_range(ranges, settled_time <= time ? to_microseconds(settled_time * 1s) : 0);
     settled_times[table->table_id] = time;
     const auto replica_map = metadata->find_replica_map(table->keyspace);
-    CO_RETURN_IF_ERROR(co_await replay_from_all_replicas(*table, *replica_map, ranges));
+    CO_RETURN_IF_ERROR(co_await replay_from_all_replicas(*table, *replica_map, ranges,
+                                                         ReplayGoal::applied_mutations));
   }
   if (!tables.empty()) CO_RETURN_IF_ERROR(co_await cluster_.catch_up_with_log());
   if (cluster_.get_metadata()->get_topology().epoch != topology_epoch) {

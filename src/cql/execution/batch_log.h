@@ -94,6 +94,9 @@ class BatchLog {
  private:
   // The replicas that have acknowledged a replayed mutation.
   enum class ReplayProgress : uint8_t { none, local_quorum, quorum };
+  // What the caller of a replay requires of each batch. The record of a completed batch stays, in a
+  // reduced form, while a pending snapshot needs its mutations of a dropped or truncated table.
+  enum class ReplayGoal : uint8_t { applied_mutations, deleted_record };
 
   Task<Result<std::shared_ptr<const TableSchema>>> ensure_table(std::string keyspace);
   // Reads from replicas of the batch log `table`, which check `options.schema_epoch`.
@@ -105,8 +108,13 @@ class BatchLog {
                            std::span<const TableMutation> mutations,
                            replication::RequestOptions options);
   Task<Result<>> delete_row(RowKey row);
-  // Deletes `record`, whose replay has ended.
-  Task<Result<>> finish_replay(const StoredBatch& batch, Record record);
+  // Succeeds if no snapshot needs `record`.
+  Task<Result<>> check_dropped_tables(const StoredBatch& batch, const Record& record);
+  // Replaces the value `cell` of `record` with only the mutations of dropped and truncated tables.
+  // For the other tables and for aliases, this equals delete_record().
+  Task<Result<>> reduce_record(const StoredBatch& batch, const Record& record, Cell cell);
+  // Deletes or reduces `record`, whose replay has ended.
+  Task<Result<>> finish_replay(const StoredBatch& batch, Record record, Cell cell, ReplayGoal goal);
   replication::RequestOptions make_background_options() const;
 
   Task<> replay_periodically();
@@ -114,23 +122,23 @@ class BatchLog {
   Task<Result<>> replay_table(const TableSchema& table, ByteBuffer ranges);
   // The same for all buckets, each of which is read from all of its replicas.
   Task<Result<>> replay_from_all_replicas(const TableSchema& table, const ReplicaMap& replica_map,
-                                          Bytes ranges);
+                                          Bytes ranges, ReplayGoal goal);
   // Returns clustering ranges that include every record which a quorum has, by their bucket's key.
   Task<std::map<std::string, ByteBuffer>> list_record_ranges(const TableSchema& table);
   // See PurgeService::set_settle_function().
   Task<Result<WallSeconds>> settle_batches(WallSeconds time);
   // With `alias_uuid`, it skips the batches that do not write through that alias.
   Task<Result<>> replay_bucket(RowKey row, const ReplicaMap& replica_map, Bytes ranges,
-                               replication::RequestOptions options,
+                               replication::RequestOptions options, ReplayGoal goal,
                                std::optional<Uuid> alias_uuid = std::nullopt);
   // `batch` is the value of `cell`.
   Task<Result<>> replay_batch(RowKey row, Cell cell, const StoredBatch& batch,
-                              ConsistencyLevel read_consistency);
+                              ConsistencyLevel read_consistency, ReplayGoal goal);
   // Replays `batch` to the present tables of its aliases. The replicas of `record_consistency`
   // already have `cell`.
   Task<Result<>> replay_alias_batch(RowKey row, Cell cell, StoredBatch batch,
-                                    ConsistencyLevel record_consistency);
-  // Whether a read at its write_consistency finds a record in `row`.
+                                    ConsistencyLevel record_consistency, ReplayGoal goal);
+  // Whether a read at its write_consistency finds a record in `row` that still names an alias.
   Task<Result<bool>> check_record_exists(const RowKey& row);
   Task<Result<>> discard_batch(const StoredBatch& batch, const RowKey& row,
                                std::string_view reason);

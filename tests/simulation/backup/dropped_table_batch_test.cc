@@ -267,6 +267,39 @@ TEST_F(DroppedTableBatchTest, RecordOutlastsTheDelayOfTheSnapshots) {
   expect_whole_batches();
 }
 
+TEST_F(DroppedTableBatchTest, PendingSnapshotsDelayNoChangeOfAnAlias) {
+  execute_queries(
+      {"CREATE TABLE ks.c (k int PRIMARY KEY, number int)", "CREATE ALIAS ks.features FOR b"});
+  other_table_ = "ks.features";
+  const std::string name = get_snapshot_name();
+  pause_snapshots();
+  EXPECT_GT(execute_beside_batches("TRUNCATE ks.a"), 0);
+  simulation_.run_for(20s);
+  EXPECT_OK(send_query("ALTER ALIAS ks.features FOR b ALSO WRITE c"));
+  simulation_.run_for(20s);
+  resume_snapshots();
+  restore_table(name);
+  expect_whole_batches();
+  // The batches were complete before the alias added the table.
+  EXPECT_THAT(select_rows("SELECT k FROM ks.c"), IsEmpty());
+}
+
+TEST_F(DroppedTableBatchTest, PendingSnapshotsDelayNoPurging) {
+  other_table_ = "other.b";
+  const std::string name = get_snapshot_name();
+  pause_snapshots();
+  EXPECT_GT(execute_beside_batches("TRUNCATE ks.a"), 0);
+  constexpr Duration kPendingTime = 1min;
+  simulation_.run_for(kPendingTime);
+  EXPECT_LT(cluster_.read_metric(0, "widecore_purge_horizon_age_seconds") * 1s, kPendingTime / 2);
+  resume_snapshots();
+  restore_table(name);
+  expect_whole_batches();
+  // Only the snapshots still have the values of the unfinished batches.
+  run_on_all_nodes("delete-snapshot", {{"name", name}});
+  run_on_all_nodes("erase-deleted-data");
+}
+
 TEST_F(DroppedTableBatchTest, CompletedBatchRevivesNoDeletedRowAndDelaysNoErasure) {
   const std::string name = get_snapshot_name();
   execute_queries({"DELETE FROM ks.a WHERE k IN (1000, 1001, 1002, 1003)"});
