@@ -361,6 +361,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Reads stayed on cold replicas for seconds after an overload](overload/overload-prolongs-read-ramp.md)
 - [Peers ignored their cached copies while a restarted node loaded its cache](overload/peers-bypass-their-copies-after-a-restart.md)
 - [A node crashed after it closed a client's connection](overload/sample-of-closed-socket.md)
+- [A bulk load stayed at its least limit for 0.4 s after the round trip had grown](overload/bulk-limit-rises-late.md)
 - [Calls with a short timeout got those with a long one rejected](overload/mixed-timeouts-share-a-limit.md)
 - [A silent node made the client reject every `IN` query for 30 s](overload/silent-node-keeps-limit-full.md)
 - [With TLS, a throttled connection never answered its lookups again](overload/tls-throttle-never-ends.md)

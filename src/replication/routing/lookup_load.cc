@@ -38,6 +38,8 @@ LookupLoad LookupLoadMonitor::get_local_load() {
                          kMinLookupsPerSecond * to_seconds(elapsed);
     if (const Duration latency = std::exchange(window_min_latency_, Duration::max());
         latency != Duration::max()) {
+      // Even the fastest lookup was late, so the round trip has grown and the average is obsolete.
+      if (latency / kLateLatencyFactor > late_latency_) late_share_ = 0;
       late_latency_ = std::max(kMinLateLatency, kLateLatencyFactor * latency);
     }
     // With few lookups, the average would otherwise remember a stall for seconds.
