@@ -16,7 +16,10 @@ served: a delayed copy must not restart its TTL, a backdated write needs all of 
 - Distrusting a connection that has backdated a timestamp: it misses the first such write, and every retry looks like one.
 - The write's timeout as the limit, as for other connections: a hedged copy could then restart its TTL by 2 s.
 
-**Cost.** Such writes get `Overloaded`, where they used to be applied late.
+The first version had the limit of a second behind a full window too. A model that tested it stalled two replicas for 1.5 s, and 140 of 2,058 writes of a bulk load were refused.
+There the limit is now the write's timeout.
+
+**Cost.** Such writes get `Overloaded`, where they used to be applied late. Below those limits, the TTL ends later by the delay.
 
 **Test.** `WriteArrivalTest.BackdatedWriteOfASynchronizedClientAfterAPauseLosesNoTtl`. Two tests had required that a delayed write is applied, and now require its refusal.
 

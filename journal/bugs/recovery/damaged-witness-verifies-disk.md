@@ -8,8 +8,8 @@ disk that its position file revealed. It logged its loss, but all nodes became r
 **Cause.** Only an empty disk or an unreadable `recovery_state` kept a witness from counting. These losses also remove its observations, or the log from which it replays the last second.
 
 **Fix.** Every loss of log records or of a later state calls `RecoveryState::forget_observations`. A member with metadata but without that state counts as empty.
-A fence request has the sender's last position of the witness, so a witness with an old disk learns of it before it answers. Of two images from different times, the older one is
-thus detected, and the newer one waits.
+A fence request has the sender's last position of the witness, so a witness with an old disk learns of it before it answers. Of two images with writes between them, the older one is
+thus detected, and the newer one waits. A position does not advance on an idle node, so images without a write between them count as simultaneous.
 
 **Cost.** A node that reboots beside one old disk waits for `confirm-disks`, even if its own is intact. That is why the rule had been dropped before. But the intact disk equals an image
 of itself, and the only node that could tell has lost the evidence. About 80 tests of rollbacks and the simulation's operator now confirm the disks that were not restored.

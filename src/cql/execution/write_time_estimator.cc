@@ -49,11 +49,16 @@ WriteTime WriteTimeEstimator::estimate_time(ArrivalInterval arrival,
                                 : assign_timestamp(now, time.latest, client);
   if (!client_timestamp) return time;
   MonotonicTime stall_start_time = arrival.stall_start_time;
-  if (pauses_.is_affected_by_pause(std::min(arrival.latest, monotonic_now))) [[unlikely]]
+  const bool is_after_pause = pauses_.is_affected_by_pause(std::min(arrival.latest, monotonic_now));
+  if (is_after_pause) [[unlikely]]
     stall_start_time = std::min(stall_start_time, pauses_.get_pause_start_time());
   const int64_t min_send_time = std::min(time.earliest, convert_time(stall_start_time));
-  if (time.latest - min_send_time > kMaxMeasurementErrorMicroseconds) [[unlikely]]
-    return apply_client_timestamp(time, min_send_time, *client_timestamp, client);
+  if (time.latest - min_send_time > kMaxMeasurementErrorMicroseconds) [[unlikely]] {
+    time = apply_client_timestamp(time, min_send_time, *client_timestamp, client);
+    // Back-pressure delays the writes of every bulk load, which must wait within their timeout.
+    time.is_probably_delayed &= is_after_pause;
+    return time;
+  }
   const bool is_synchronized = *client_timestamp >= time.latest - kToleranceMicroseconds &&
                                *client_timestamp <= time.latest + kToleranceMicroseconds;
   if (is_synchronized) client.lag_microseconds = time.latest - *client_timestamp;

@@ -14,7 +14,8 @@ struct WriteTime {
   int64_t latest = 0;    // A TTL counts from this.
   // Orders list elements, and is the timestamp of a request without a client timestamp.
   Timestamp assigned_timestamp = kMissingTimestamp;
-  // The client timestamp shows a delay above the tolerance, unless the client has backdated it.
+  // The client timestamp shows a delay above the tolerance in a pause of this core, unless the
+  // client has backdated it.
   bool is_probably_delayed = false;
 };
 

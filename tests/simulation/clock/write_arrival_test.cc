@@ -183,6 +183,16 @@ TEST_F(WriteArrivalTest, ExpiringWriteThatAFullWindowDelayedIsRefused) {
   EXPECT_THAT(select_values("a"), IsEmpty());
 }
 
+TEST_F(WriteArrivalTest, ExpiringWriteThatAFullWindowDelayedWithinItsTimeoutIsApplied) {
+  send_insert("before", 0, 0s);
+  ASSERT_OK(receive_write_result());
+  block_connection(WaitLocation::client);
+  send_query("INSERT INTO ks.t (k, c, v) VALUES ('a', 0, 'x') USING TTL 100 AND TIMEOUT 5s", 0s);
+  simulation.run_for(2s);
+  ASSERT_OK(receive_write_result());
+  EXPECT_NEAR(select_ttl("a"), 100, 1);
+}
+
 // The long statement is compiled on the auxiliary thread, so the short one is executed first.
 TEST_F(WriteArrivalTest, PipelinedWritesWithoutTimestampsKeepTheirOrder) {
   for (const size_t padding_size : {5_KiB, 20_KiB}) {
