@@ -366,6 +366,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A silent node made the client reject every `IN` query for 30 s](overload/silent-node-keeps-limit-full.md)
 - [With TLS, a throttled connection never answered its lookups again](overload/tls-throttle-never-ends.md)
 - [A saturated network collapses throughput, and multiplies hedges](overload/saturated-network.md)
+- [Sparse connections used a congested link for expired lookups](overload/sparse-connections-serve-expired-lookups.md)
 - [The client's write limit started seconds late for a node without results](overload/write-limit-starts-late.md)
 - [The client's limit loses its share to clients without a limit](overload/client-limit-loses-its-share.md)
 - [Shedding never ends for a saturating closed loop](overload/shedding-never-ends.md)

@@ -208,6 +208,12 @@ void LookupThrottle::serve_queue() {
                                  has_small_window ? 0 : compute_backlog() / kMinWindowDivisor);
   while (!lookups.empty() && (executing_count_ + congestion.unacknowledged_count < window ||
                               monitor_.is_memory_full())) {
+    // A sparse connection often has no recent lookup. The response to an older one would probably
+    // arrive after its timeout, so the bandwidth is left to the other connections.
+    if (is_rule_applied && is_growing && !monitor_.is_memory_full() &&
+        now - lookups.back()->arrival_time > kTargetDelay) {
+      break;
+    }
     if (is_rule_applied) rule.count_admission();
     release_lookup(take_lookup(/*is_newest=*/is_rule_applied));
   }
