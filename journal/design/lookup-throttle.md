@@ -29,7 +29,7 @@ It shed when a connection's backlog had doubled and took 1 s to deliver. These a
 - **Wrong guess: a closed loop has a level backlog.** Only its sum is level. Its requests drift to the slowest core, and that looks like an open loop for seconds. The second version, in the table,
   demanded growth by an eighth of the responses in six consecutive checks. It passed twelve seeds, and after an unrelated change rejected 364 lookups of a closed loop of 300. Growth now only reorders.
 - A connection with five responses a second has too few samples for any trend. It also finds its window slowly: with 16 connections per core, 7 of 12 seeds served only 69% to 78% in seconds 2-4.
-  It often has no recent lookup either, so it [defers its old ones](../bugs/overload/sparse-connections-serve-expired-lookups.md).
+  Its peaks are rare too, so it is [reordered for 3 s after each](../bugs/overload/sparse-connections-serve-expired-lookups.md).
 
 ## On real TCP
 

@@ -32,8 +32,9 @@ constexpr size_t kMinBackloggedBytes = 128_KiB;
 // connections. So a backlog counts as unbounded only above this multiple of it and this minimum.
 constexpr size_t kUnboundedBacklogFactor = 2;
 constexpr size_t kMinUnboundedBacklog = 64;
-// The rule applies to a smaller backlog for this long after each new peak.
-constexpr Duration kGrowthTimeout = 1s;
+// The rule applies to a smaller backlog for this long after each new peak. An open loop with ten
+// arrivals a second on a connection often has no new peak for over 1 s.
+constexpr Duration kGrowthTimeout = 3s;
 
 size_t get_waiting_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + request.body.capacity();
@@ -208,12 +209,6 @@ void LookupThrottle::serve_queue() {
                                  has_small_window ? 0 : compute_backlog() / kMinWindowDivisor);
   while (!lookups.empty() && (executing_count_ + congestion.unacknowledged_count < window ||
                               monitor_.is_memory_full())) {
-    // A sparse connection often has no recent lookup. The response to an older one would probably
-    // arrive after its timeout, so the bandwidth is left to the other connections.
-    if (is_rule_applied && is_growing && !monitor_.is_memory_full() &&
-        now - lookups.back()->arrival_time > kTargetDelay) {
-      break;
-    }
     if (is_rule_applied) rule.count_admission();
     release_lookup(take_lookup(/*is_newest=*/is_rule_applied));
   }
