@@ -32,3 +32,38 @@ at 300 requests per second. One machine is dead during half of the events. All r
 - `/ready` looked like the end of an outage. A node that was paused for over 13 s passes it before it learns of its suspension, so `status` now shows suspended members.
 - A node counts as faulty until it is ready. So the campaign bounds the time of a recovery only by two minutes, and the rate is too low to show latency.
 - A join in the rack of a dead node still waits for that node if it gives up a range. The campaign avoids that case.
+
+## Overlapping events
+
+[Pairs of events](../../docs/internals/fault-tests.md#overlapping-events) ran on 34 + 6 processes in two datacenters, at up to 150 requests per second, with request timeouts of 4 s.
+They used the `dev` build and data on tmpfs. Two to six fleets shared 32 cores with other work, at a load average of 80 to 230.
+Each pair is two events, of which four planned reboots were skipped. The decommissions after the joins (75 groups of six) are not counted.
+
+| Code | Seeds | Pairs | Requests | Wrong answers | Failures with a healthy quorum | Increments in flight on a failed replica | `confirm-disks` |
+|---|---|---:|---:|---:|---|---:|---:|
+| "Let the work that frees space or completes a read stop last on a full disk" | 1 to 3 | 82 | 283,625 | 0 | 574, all increments | 94 | 3 |
+| The same, with drafts of "Refuse the requests that a node cannot finish" and of the probe of leaders | 4 to 6 | 82 | 355,030 | 0 | 267 without CPU, no other | 5 | 2 |
+| "Refuse the requests that a node cannot finish", with the probe | 7 to 9 | 83 | 338,317 | 0 | 132 without CPU, 8 others | 2 | 1, and one run that needed it unexpectedly |
+| "Probe a silent leader before an increment is sent to it" | 10, 11 | 27 | 108,812 | 0 | 18 | 3 | 0 |
+
+**Without CPU** means two minutes in which six independent fleets failed together, while their cores waited 1 to 4 s at a time for a CPU. Two runs ended then, because a scan of a refresh kept timing out.
+One of those scans first timed out about 40 s earlier, and another once afterwards. Their cause is not proven.
+
+The six expected uses of `confirm-disks` followed a reboot and a data peer's disk loss within 15 s of each other.
+
+### What was found
+
+- **[A broken link failed increments](../bugs/counters/broken-link-fails-increments.md).** That explains most of the first row, and is fixed. The rest of that row were increments beside stopped or new nodes.
+- **Joining nodes refused three increments** during a cut of the second datacenter. Their counters were older than `purge_margin_s`, and a starting node refuses such timestamps until it has caught up with the metadata log. Open.
+- **Six reads failed beside a read-only disk and a broken link**, in two pairs, with the disk's write error. A read repair on the failing node is the unconfirmed guess. Open.
+- **A reboot needed `confirm-disks` 16 s after a peer's disk loss.** The peer had been suspended for 2 s when the disk of the rebooted node became read-only, and both started together. The waiver was missing or void. Open.
+- **A join during a cut suspended a node of the second datacenter**, and 17 requests failed when the link returned. That was a known issue.
+
+So the aim of 200 events without such a failure was not met in one run.
+
+### Wrong guesses and limits
+
+- Alias writes failed with "requires 5 replicas" in the first trials. Their binary lacked the fix for joint quorums, and those trials are not counted.
+- The tables are small, so a join or rebuild lasts seconds, and a fault often misses its copy.
+- Bids are `IN` queries on one connection. The C++ client is not part of the load.
+- A refresh repeats its statements until they succeed, so their failures are printed but not counted. No read checks that a write has reached the other datacenter, except those at `ALL`.
