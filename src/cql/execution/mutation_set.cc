@@ -272,9 +272,10 @@ Task<Result<>> MutationSet::recover_from_failure(Error error) {
   }
   error.merge_outcome(outcome_);
   const bool has_applied_deltas = options_.is_increment && error.may_be_applied();
-  // Only the partitions whose deltas were certainly not applied can be written again.
-  if (has_applied_deltas &&
-      (progress_.empty() || std::ranges::count(progress_, Progress::unknown) != 0)) {
+  // Only the partitions whose deltas were certainly not applied can be written again, and only
+  // here: every other action executes the whole request again.
+  if (has_applied_deltas && (error.retry_action != RetryAction::replan || progress_.empty() ||
+                             std::ranges::count(progress_, Progress::unknown) != 0)) {
     error.retry_action = RetryAction::none;
   }
   if (error.retry_action != RetryAction::replan) co_return std::unexpected(std::move(error));
