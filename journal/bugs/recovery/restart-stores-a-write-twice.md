@@ -8,4 +8,4 @@
 
 **Not fixed.** Loading a further part of the log would delay the replay after every start, to save at most the writes of one checkpoint interval.
 
-**Tests.** The first test's premise is that no checkpoint falls into its writes, so these now start a second later. `CheckpointDuringTheWritesCostsAtMostOneFurtherCopy` covers the other case, with the weaker bound that holds.
+**Tests.** The first test's premise is that no checkpoint falls into its writes, so it now waits for one, and asserts that none follows them. `KnownIssueReplicaWithANewerCheckpointStoresWritesTwice` forces a later checkpoint on one node, and expects the duplicates. `CheckpointDuringTheWritesCostsAtMostOneFurtherCopy` bounds their sum over eight restarts by the writes of 2 s. It cannot require a constant count after the first restart: one replica logged one of 4,500 writes again at the second. The probable cause is the checkpoint that each start saves.
