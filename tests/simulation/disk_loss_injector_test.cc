@@ -68,8 +68,9 @@ TEST_F(ReadmittedNodeTest, InjectorRestoresNoDiskOfTheRemovedMember) {
   ASSERT_OK(losses.inject_loss(FaultKind::disk_rollback));
   // `faults` runs the operator only for its own injector.
   ASSERT_OK(faults.end_all_faults());
+  faults.get_disk_losses().record_disk_loss(kReadmittedNode);
   simulation.run_for(10s);
-  losses.confirm_disks_beside_lost_observations();
+  ASSERT_OK(losses.confirm_disks_beside_lost_observations());
   ASSERT_OK(losses.settle_cluster());
   EXPECT_EQ(get_node_id(), node_id);
 }

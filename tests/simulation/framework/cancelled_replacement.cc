@@ -84,6 +84,7 @@ class ReplacementSchedule {
     log_info("wiping node{}", holder_node_);
     cluster_.get_machine(holder_node_).cut_power();
     cluster_.get_machine(holder_node_).get_disk().wipe_contents();
+    faults_.get_disk_losses().record_disk_loss(holder_node_);
     cluster_.start_node(holder_node_);
     RETURN_IF_ERROR(
         faults_.write_cold_keys_until(draw_duration(random_, 1s, 10s), [] { return false; }));

@@ -12,6 +12,7 @@
 #include "server/data_directory.h"
 #include "simulation/framework/disk_clone.h"
 #include "simulation/framework/fault_injector.h"
+#include "simulation/framework/lost_observations.h"
 #include "storage/log/log_sector.h"
 #include "storage/store.h"
 
@@ -27,8 +28,9 @@ constexpr int kLostKeyCount = 8;
 constexpr Duration kCopyTimeout = 5s;
 constexpr int kMaxImageCount = 200;
 constexpr Duration kAcceptancePeriod = 3s;
+// docs/manual/recovery.md permits a reboot once the affected node has run beside it for this long.
+constexpr Duration kObservationDelay = 1s;
 constexpr std::string_view kDamagedQuorumWaitReason = "too few replicas are intact, because";
-constexpr std::string_view kLostObservationsWaitReason = "has lost its observations of this disk";
 constexpr std::string_view kLostBacklogWaitReason =
     "this disk predates a purge round, has lost the backlog of later writes, and has rows that no "
     "intact replica has";
@@ -119,7 +121,7 @@ Result<> DiskLossInjector::wipe_disk() {
   last_loss_time_ = simulation_.get_elapsed_time();
   get_affected_machine().cut_power();
   get_affected_machine().get_disk().wipe_contents();
-  has_wiped_disk_ = true;
+  record_disk_loss(affected_node_);
   mark_copy_before_data_loss();
   if (has_stalled_writes) {
     cluster_.start_node(affected_node_);
@@ -179,7 +181,7 @@ void DiskLossInjector::restore_old_disk() {
     faults_.allow_superseded_exit(affected_node_);
   log_info("restoring the old disk of node{}", affected_node_);
   last_restored_node_ = affected_node_;
-  has_restored_disk_ = true;
+  record_disk_loss(affected_node_);
   get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
 }
 
@@ -207,6 +209,7 @@ Result<> DiskLossInjector::clone_disk() {
   }));
   if (cluster_.is_non_member(affected_node_)) return {};
   last_loss_time_ = simulation_.get_elapsed_time();
+  record_disk_loss(affected_node_);
   is_clone_running_ = true;
   Result<> outcome = run_disk_clone(faults_, cluster_, affected_node_);
   is_clone_running_ = false;
@@ -419,24 +422,65 @@ void DiskLossInjector::accept_damaged_quorums() {
   }
 }
 
-void DiskLossInjector::confirm_disks_beside_lost_observations() {
+void DiskLossInjector::remove_recovered_disks() {
+  const auto is_ready = [this](size_t node) {
+    return cluster_.has_recovered(node) && cluster_.is_up_everywhere(node);
+  };
+  // An absent witness can still reveal a rollback.
+  if (lost_disks_.empty() || is_clone_running_ ||
+      !std::ranges::all_of(cluster_.list_active_nodes(), is_ready)) {
+    return;
+  }
+  const Duration now = simulation_.get_elapsed_time();
+  for (const size_t node : cluster_.list_active_nodes()) {
+    // Any later start can find a corrupt byte.
+    if (!lost_disks_.contains(node) || nodes_with_corrupted_disk_.contains(node)) continue;
+    const convergence::RecoveryContext& context =
+        cluster_.get_first_core(node).recovery->get_context();
+    const uint64_t boot_id = context.state.boots.back().boot_id;
+    std::optional<ObservationRenewal>& renewal = lost_disks_.at(node);
+    if (context.state.reobserved_peers || context.has_save_error()) {
+      renewal.reset();
+    } else if (!renewal || renewal->boot_id != boot_id) {
+      renewal = ObservationRenewal{boot_id, now};
+    } else if (now - renewal->start_time >= kObservationDelay) {
+      log_info("node{} has recovered from its disk loss", node);
+      lost_disks_.erase(node);
+    }
+  }
+}
+
+Result<> DiskLossInjector::confirm_disks_beside_lost_observations() {
   if (last_restored_node_ && cluster_.has_recovered(*last_restored_node_))
     last_restored_node_.reset();
-  // A cancelled replacement wipes a disk without this class.
-  const bool may_have_wiped_disk =
-      has_wiped_disk_ || settings_.has_fault(FaultKind::cancelled_replacement);
-  const bool may_have_old_disk = has_restored_disk_ || settings_.has_fault(FaultKind::disk_clone);
-  if (!may_have_wiped_disk && !has_corrupted_disk_ && !may_have_old_disk) return;
+  remove_recovered_disks();
   for (const size_t node : cluster_.list_active_nodes()) {
     if (node == last_restored_node_ || !cluster_.is_witness(node)) continue;
     convergence::RecoveryService& recovery = *cluster_.get_first_core(node).recovery;
-    if (!recovery.get_status().wait_reason.contains(kLostObservationsWaitReason)) continue;
+    const std::vector<cluster::NodeInfo> peers = list_peers_with_lost_observations(recovery);
+    if (peers.empty()) continue;
+    for (const cluster::NodeInfo& peer : peers) {
+      const auto is_peer = [&](size_t index) { return cluster_.is_same_node(peer, index); };
+      if (std::ranges::none_of(lost_disks_ | std::views::keys, is_peer)) {
+        return make_error(ErrorCode::internal, "node{} waits for a peer without a disk loss: {}",
+                          node, recovery.get_status().wait_reason);
+      }
+    }
     log_info("the operator confirms the disk of node{}", node);
-    cluster_.get_machine(node).spawn_task([&recovery]() -> Task<> {
-      recovery.trust_disk();
-      co_return;
-    });
+    cluster_.get_machine(node).spawn_task(
+        [&recovery] { return confirm_disk_unless_proven(recovery); });
   }
+  return {};
+}
+
+Result<> DiskLossInjector::check_renewed_observations() const {
+  for (const size_t node : cluster_.list_active_nodes()) {
+    if (cluster_.is_witness(node) &&
+        cluster_.get_first_core(node).recovery->get_context().state.reobserved_peers) {
+      return make_error(ErrorCode::not_ready, "node{} lacks observations of a neighbor", node);
+    }
+  }
+  return {};
 }
 
 void DiskLossInjector::damage_stopped_node(size_t node, bool may_wipe_disk) {
@@ -445,7 +489,7 @@ void DiskLossInjector::damage_stopped_node(size_t node, bool may_wipe_disk) {
   if (may_wipe_disk && random_.draw_bool(0.5)) {
     log_info("wiping node{}", node);
     machine.get_disk().wipe_contents();
-    has_wiped_disk_ = true;
+    record_disk_loss(node);
     mark_copy_before_data_loss();
   } else {
     const std::string metadata_directory =
@@ -509,7 +553,7 @@ bool DiskLossInjector::wipe_old_disk_without_backlog() {
   last_loss_time_ = simulation_.get_elapsed_time();
   get_affected_machine().cut_power();
   get_affected_machine().get_disk().wipe_contents();
-  has_wiped_disk_ = true;
+  record_disk_loss(affected_node_);
   mark_copy_before_data_loss();
   cluster_.start_node(affected_node_);
   return true;
@@ -532,7 +576,8 @@ Result<> DiskLossInjector::wait_until(std::string_view goal,
 
 std::string DiskLossInjector::corrupt_random_byte(
     size_t node, const std::function<bool(std::string_view)>& accepts_path) {
-  has_corrupted_disk_ = true;
+  nodes_with_corrupted_disk_.insert(node);
+  record_disk_loss(node);
   faults_.record_disk_fault(node);
   SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
   std::vector<std::string> paths = disk.list_files();

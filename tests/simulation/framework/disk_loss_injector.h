@@ -30,9 +30,14 @@ class DiskLossInjector {
   // reports that, this restarts the node with an empty disk as an operator would, and returns true.
   bool wipe_old_disk_without_backlog();
 
+  // Call when the disk of `node` is wiped, restored, cloned or corrupted.
+  void record_disk_loss(size_t node) { lost_disks_[node].reset(); }
   // Runs confirm-disks on the nodes that have rebooted beside a node with a lost disk and wait for
-  // that reason, if their own disks are current and a disk has been wiped or corrupted.
-  void confirm_disks_beside_lost_observations();
+  // that reason, if their own disks are current.
+  // Errors: internal: a node waits for a peer that has lost no disk, or has recovered from that.
+  Result<> confirm_disks_beside_lost_observations();
+  // Errors: not_ready: a node has not observed all of its neighbors since a disk loss.
+  Result<> check_renewed_observations() const;
   bool has_corrupted_identity(size_t node) const {
     return nodes_with_corrupted_identity_.contains(node);
   }
@@ -40,7 +45,7 @@ class DiskLossInjector {
   // False from a loss of data until its node reports that it has recovered. Corrupt bytes stay on
   // disk, so after corruption this is always false.
   bool are_disks_complete() const {
-    return !has_corrupted_disk_ && !is_clone_running_ &&
+    return nodes_with_corrupted_disk_.empty() && !is_clone_running_ &&
            (!last_loss_time_ || cluster_.has_recovered(affected_node_));
   }
   // Whether the cluster has recovered from all losses, so that another node may lose its data.
@@ -55,6 +60,14 @@ class DiskLossInjector {
     bool precedes_data_loss = false;
   };
 
+  // Since `start_time`, the process `boot_id` has had observations of all of its neighbors.
+  struct ObservationRenewal {
+    uint64_t boot_id;
+    Duration start_time;
+  };
+
+  // Removes the nodes from `lost_disks_` beside which every node must be able to reboot again.
+  void remove_recovered_disks();
   SimulatedMachine& get_affected_machine() { return cluster_.get_machine(affected_node_); }
   void copy_disk(size_t node);
   void mark_copy_before_data_loss();
@@ -95,9 +108,8 @@ class DiskLossInjector {
   std::map<size_t, DiskCopy> old_disks_;  // By node.
   std::optional<Duration> last_loss_time_;
   Duration last_settle_time_{};
-  bool has_corrupted_disk_ = false;
-  bool has_wiped_disk_ = false;
-  bool has_restored_disk_ = false;
+  std::set<size_t> nodes_with_corrupted_disk_;
+  std::map<size_t, std::optional<ObservationRenewal>> lost_disks_;  // By node.
   std::set<size_t> nodes_with_corrupted_identity_;
   bool is_clone_running_ = false;
   std::optional<size_t> last_restored_node_;  // Until it has recovered.

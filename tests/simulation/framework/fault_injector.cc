@@ -114,7 +114,7 @@ void FaultInjector::record_disk_fault(size_t node) {
 
 Result<> FaultInjector::restart_exited_nodes() {
   cluster_.confirm_disks_beside_lost_voters();
-  get_disk_losses().confirm_disks_beside_lost_observations();
+  RETURN_IF_ERROR(get_disk_losses().confirm_disks_beside_lost_observations());
   for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
     const std::optional<int> exit_status = cluster_.get_machine(node).get_exit_status();
     if (!exit_status) {

@@ -72,6 +72,9 @@ class Scenario {
         "moved legacy keys", [this] { return faults_.get_legacy_key_move().check_moved_rows(); }));
     RETURN_IF_ERROR(retry_until_success(
         "rows of the alias", [this] { return faults_.get_alias_refresh().check_all_rows(); }));
+    RETURN_IF_ERROR(retry_until_success("renewal of lost observations", [this] {
+      return faults_.get_disk_losses().check_renewed_observations();
+    }));
     read_coverage_probes();
     return check_snapshots();
   }
@@ -80,7 +83,7 @@ class Scenario {
     const Duration deadline = simulation_.get_elapsed_time() + kRecoveryTimeout;
     for (Duration interval = 20ms;; interval = std::min(2 * interval, 8 * kRetryInterval)) {
       cluster_.confirm_disks_beside_lost_voters();
-      faults_.get_disk_losses().confirm_disks_beside_lost_observations();
+      RETURN_IF_ERROR(faults_.get_disk_losses().confirm_disks_beside_lost_observations());
       const Result<> result = attempt();
       RETURN_IF_ERROR(get_verdict());
       if (result) return {};

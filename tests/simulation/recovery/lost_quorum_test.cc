@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "server/admin/admin_client.h"
 #include "simulation/fixtures/purge_fixture.h"
 #include "simulation/fixtures/safety_fixture.h"
 
@@ -202,7 +203,50 @@ class DamagedWitnessTest : public LostQuorumTest {
     EXPECT_FALSE(read_partition(0, 0, ConsistencyLevel::quorum));
     EXPECT_TRUE(awaits_lost_observations(2));
   }
+  // All replicas reboot, and node 2 detects that its disk is an old copy. The admin command then
+  // confirms every member, including node 2.
+  void expect_lost_write_after_confirm_disks(bool keeps_position_file) {
+    const SimulatedDisk::Snapshot image = machines_[2]->get_disk().take_snapshot();
+    ASSERT_OK(write_partition(1, 0, make_partition(0, 3), ConsistencyLevel::quorum));
+    simulation_.run_for(3s);
+    for (const size_t index : {0, 1}) machines_[index]->cut_power();
+    restore_disk(2, image, keeps_position_file);
+    for (const size_t index : {0, 1, 2}) start_node(index);
+    simulation_.run_for(30s);
+    ASSERT_EQ(read_metric(2, "widecore_recovery_disk_losses_total"), 1);
+    ASSERT_TRUE(awaits_lost_observations(1));
+    // Nodes 0 and 2, which both lack the write, are then the fastest quorum.
+    for (const size_t index : {0, 2})
+      simulation_.set_link_delay(*machines_[1], *machines_[index], 20ms);
+
+    std::optional<Result<server::Json>> reply;
+    machines_[3]->spawn_task([&]() -> Task<> {
+      reply = co_await server::call_admin_command(
+          {machines_[0]->get_address(), configuration_.http_port}, "confirm-disks", {});
+    });
+    const Duration deadline = simulation_.get_elapsed_time() + 5min;
+    while (!reply || !has_recovered(2)) {
+      ASSERT_LT(simulation_.get_elapsed_time(), deadline);
+      simulation_.run_for(5ms);
+      for (const size_t index : {2, 0}) {
+        const Result<std::string> partition = read_partition(index, 0, ConsistencyLevel::quorum);
+        ASSERT_TRUE(!partition || *partition == make_partition(0, 3)) << "node " << index;
+      }
+    }
+    ASSERT_OK(*reply);
+    for (const size_t index : {0, 1, 2})
+      EXPECT_EQ(read_partition(index, 0, ConsistencyLevel::quorum), make_partition(0, 3));
+    EXPECT_EQ(read_from_store(2, "0"), make_partition(0, 3));
+  }
 };
+
+TEST_F(DamagedWitnessTest, ConfirmDisksKeepsALossThatAWitnessHasDetected) {
+  expect_lost_write_after_confirm_disks(/*keeps_position_file=*/false);
+}
+
+TEST_F(DamagedWitnessTest, ConfirmDisksKeepsALossThatThePositionFileHasDetected) {
+  expect_lost_write_after_confirm_disks(/*keeps_position_file=*/true);
+}
 
 TEST_F(DamagedWitnessTest, WitnessWithoutItsStoreVerifiesNoDisk) {
   lose_last_write();

@@ -13,6 +13,7 @@ namespace {
 using server::CoreServices;
 
 constexpr Bytes kReplayedWrites = "widecore_catch_up_replayed_writes_total";
+constexpr Bytes kLostObservations = "has lost its observations";
 
 // Node 1 is the one whose disk fails.
 class RecoveryTest : public RepairFixture {
@@ -28,15 +29,29 @@ class RecoveryTest : public RepairFixture {
     machines_[index]->get_disk().restore_snapshot(snapshot);
   }
 
-  // If the node has rebooted beside a replica that has lost data, the operator confirms its disk.
-  void confirm_intact_disk(size_t index) {
-    const auto confirm_disk = [](CoreServices& node) {
-      const bool is_waiting =
-          node.recovery->get_status().wait_reason.contains("has lost its observations");
-      if (is_waiting) node.recovery->trust_disk();
-      return is_waiting;
-    };
-    if (run_on_node(index, 0, confirm_disk)) simulation_.run_for(2s);
+  // Checks whether the node waits for a replica that has lost data, and if so confirms its disk.
+  void confirm_intact_disk(size_t index, bool expects_wait = true) {
+    run_on_node(index, 0, [&](CoreServices& node) {
+      const std::string wait_reason = node.recovery->get_status().wait_reason;
+      EXPECT_EQ(wait_reason.contains(kLostObservations), expects_wait)
+          << "node " << index << ": " << wait_reason;
+      if (expects_wait) node.recovery->trust_disk();
+    });
+    if (expects_wait) simulation_.run_for(2s);
+  }
+  // Like confirm_intact_disk(), in the background, once the starting node reports its wait.
+  void spawn_disk_confirmation(size_t index) {
+    machines_[index]->spawn_task([this, index]() -> Task<> {
+      const auto is_waiting = [&] {
+        if (nodes_[index] == nullptr || nodes_[index]->get_state() != server::NodeState::serving)
+          return false;
+        return nodes_[index]->get_services().recovery->get_status().wait_reason.contains(
+            kLostObservations);
+      };
+      while (!is_waiting()) co_await sleep_for(10ms);
+      nodes_[index]->get_services().recovery->trust_disk();
+      ++confirmation_count_;
+    });
   }
 
   bool can_serve_key(Bytes key) {
@@ -131,6 +146,7 @@ class RecoveryTest : public RepairFixture {
                                              .value = std::string(100, 'v')}})
                        .view()};
   bool keeps_position_file_ = false;
+  int confirmation_count_ = 0;
 };
 
 class DiskRollbackTest : public RecoveryTest, public WithPositionFileParameter {
@@ -197,8 +213,7 @@ TEST_P(DiskRollbackTest, CrashLoopNeitherHidesARollbackNorCountsAsOne) {
 
 // No witness has observed the lost position, so only the replay can restore the write.
 TEST_P(DiskRollbackTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
-  // After a reboot, node 2 would wait for the operator beside a detected loss.
-  stop_for_rollback(2);
+  machines_[2]->cut_power();
   for (const size_t coordinator : {0, 1}) {
     for (const bool does_witness_crash : {false, true}) {
       const std::string key = fmt::format("key {} {}", coordinator, does_witness_crash);
@@ -208,7 +223,10 @@ TEST_P(DiskRollbackTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
       simulation_.run_for(5ms);
       restore_disk(snapshot);
       if (does_witness_crash) restart_process(0);
-      if (keeps_position_file_) start_node(2);  // A detected loss needs all replicas.
+      if (keeps_position_file_) {
+        start_node(2);  // A detected loss needs all replicas.
+        if (coordinator == 0 && !does_witness_crash) spawn_disk_confirmation(2);
+      }
       restart_and_watch_key(key, /*accepts_missing_replica=*/!keeps_position_file_);
       EXPECT_EQ(count_disk_losses(), keeps_position_file_ ? 1 : 0);
       if (keeps_position_file_) {
@@ -217,6 +235,8 @@ TEST_P(DiskRollbackTest, WritesOfTheLastMomentAreReplayedBeforeReads) {
       }
     }
   }
+  // Only the first start of node 2 follows a reboot.
+  EXPECT_EQ(confirmation_count_, keeps_position_file_ ? 1 : 0);
 }
 
 TEST_P(DiskRollbackTest, WriteBeforeTheFirstObservationAfterAnOutageIsReplayedBeforeReads) {
@@ -363,7 +383,9 @@ TEST_P(DiskRollbackTest, RollbackIsDetectedWhenTheOnlyWitnessReturns) {
   EXPECT_EQ(count_disk_losses(), keeps_position_file_ ? 1 : 0);
   restart_node(0);
   EXPECT_EQ(count_disk_losses(), 1);
-  for (const size_t index : {0, 2}) confirm_intact_disk(index);
+  confirm_intact_disk(0);
+  // Without the position file, node 1 has answered node 2 before it learned of its loss.
+  confirm_intact_disk(2, /*expects_wait=*/keeps_position_file_);
   EXPECT_EQ(read_from_store(1, "key"), row_);
 }
 
@@ -648,7 +670,7 @@ class OldDiskWithoutCursorsTest : public DiskRollbackTest {
     get_disk().corrupt_byte("/data/core0/catch_up_cursors", 14);
     restart_node(1);
     restart_node(2);
-    confirm_intact_disk(2);
+    confirm_intact_disk(2, keeps_position_file_ && !configuration_.assume_no_disk_rollback);
     simulation_.run_for(10s);
   }
 };
@@ -761,7 +783,8 @@ class OldDiskBacklogTest : public RecoveryTest,
     capacity_bytes = original_capacity_bytes;
     ASSERT_TRUE(has_lost_records(third_node_id_));
   }
-  void resume_rebuild() {
+  // After a reboot, the first rollback leaves the observations of node 1 intact.
+  void resume_rebuild(bool follows_second_rollback = false) {
     simulation_.heal_network();
     simulation_.run_for(10s);
     if (restarts_before_rebuild()) {
@@ -771,7 +794,7 @@ class OldDiskBacklogTest : public RecoveryTest,
       simulation_.run_for(10s);
     }
     restart_node(2);
-    confirm_intact_disk(2);
+    confirm_intact_disk(2, keeps_position_file_ || follows_second_rollback);
     simulation_.run_for(10s);
   }
   void expect_complete_rebuild() {
@@ -800,7 +823,7 @@ TEST_P(OldDiskBacklogTest, ReplaysABacklogThatExceedsTheQuotaBeforeTheVerificati
   ASSERT_OK(write_at_level(1, "key", ConsistencyLevel::one));
   exceed_backlog_quota();
   ASSERT_FALSE(get_status().is_verified);
-  resume_rebuild();
+  resume_rebuild(/*follows_second_rollback=*/true);
   expect_complete_rebuild();
 }
 
@@ -820,7 +843,7 @@ TEST_P(OldDiskBacklogTest, KeepsAWriteAfterTheCorrectionOfASlowClock) {
   simulation_.run_for(10s);
   ASSERT_OK(write_at_level(1, "later", ConsistencyLevel::one));
   simulation_.run_for(20s);
-  resume_rebuild();
+  resume_rebuild(/*follows_second_rollback=*/true);
   EXPECT_FALSE(get_status().is_recovering());
   for (const size_t index : {0, 1}) {
     EXPECT_EQ(read_from_store(index, "later"), row_);
@@ -840,7 +863,7 @@ TEST_P(OldDiskBacklogTest, KeepsAWriteAfterASkippedVerification) {
   ASSERT_OK(run_on_node(1, 0, check_clock));
   ASSERT_OK(write_at_level(1, "key", ConsistencyLevel::one));
   simulation_.run_for(20s);
-  resume_rebuild();
+  resume_rebuild(/*follows_second_rollback=*/true);
   EXPECT_EQ(read_from_store(1, "key"), row_);
   // The process that has accepted the loss serves its rows, so deleted ones may return.
   if (!restarts_before_rebuild()) return;
