@@ -9,7 +9,8 @@ from campaign.events import Events, print_step
 from campaign.load import PROPAGATION_DELAY_S, Failure, Load
 from campaign.requests import ALIAS
 from campaign.scheduling import SchedulingMonitor
-from faults.checker import Promise, find_violations
+from faults.checker import Promise, Violation, find_violations
+from faults.history import Operation, Outcome
 
 SAMPLED_USER_COUNT = 200
 # A machine is dead during every second period of this many events.
@@ -75,11 +76,30 @@ def run_events(events: Events, load: Load, schedule: Iterable[Callable[[], None]
     return problems
 
 
+def may_lack_failed_alias_write(violation: Violation, history: Iterable[Operation]) -> bool:
+    """A failed write through the alias may be in only one table, so a switch can hide it."""
+    read = violation.operation
+    if (read.table, violation.promise) != (ALIAS, Promise.MONOTONIC_READS):
+        return False
+    timestamps = {row.feature: row.timestamp for row in read.rows}
+    return any(
+        write.is_write()
+        and (write.table, write.user) == (ALIAS, read.user)
+        and write.outcome in (Outcome.UNKNOWN, Outcome.DEFERRED)
+        and write.start < read.start
+        and any(
+            violation.detail.startswith(f"feature {feature}:")
+            and timestamps.get(feature, 0) < write.timestamp
+            for feature in range(write.first_feature, write.last_feature + 1)
+        )
+        for write in history
+    )
+
+
 def list_wrong_answers(load: Load) -> list[str]:
     """The load must have stopped, so that the history has all of its writes."""
     return load.counters.list_violations() + [
         str(violation)
         for violation in find_violations(load.history)
-        # A failed write through the alias may be in only one table, so a switch can hide it.
-        if (violation.operation.table, violation.promise) != (ALIAS, Promise.MONOTONIC_READS)
+        if not may_lack_failed_alias_write(violation, load.history)
     ]

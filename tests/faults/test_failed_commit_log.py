@@ -70,3 +70,5 @@ def test_node_with_a_read_only_disk_serves_or_refuses_connections(
             return True
 
     assert_promise_within(5, is_promise_kept, "the node accepts connections and fails their reads")
+    # A crash would refuse connections too.
+    assert node.describe_member(node)["is_suspended"]

@@ -79,6 +79,17 @@ def test_node_that_returns_during_its_removal_times_out_no_writes(
             "the node knows of its removal",
         )
         assert_promise_within(5, is_promise_kept, "the node accepts writes and times them out")
+        # A crash would refuse connections too.
+        assert node.describe_member(node)["ring_state"] == "removing"
+        observer.run_admin_command("cancel-topology-change")
+
+    def accepts_writes() -> bool:
+        try:
+            return not try_statements(node, inserts, depth=20)
+        except ConnectionError:
+            return False
+
+    wait_until(accepts_writes, "the node serves after the cancellation", timeout_s=120)
 
 
 @expect_failure("the further reads of a large partition wait for the late key")
