@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
@@ -62,6 +63,7 @@ class ForwardedIncrementTest : public testing::Test {
         expected_total += partition_count;
       } else {
         errors.push_back(reply.message.error().message);
+        unknown_outcome_count += reply.message.error().may_be_applied();
       }
     }
     --running_client_count;
@@ -74,15 +76,21 @@ class ForwardedIncrementTest : public testing::Test {
     simulation.run_for(100ms);
   }
 
-  void TearDown() override {
+  void stop_clients() {
     is_stopping = true;
     ASSERT_TRUE(simulation.run_until([&] { return running_client_count == 0; }, 1min));
+  }
+
+  void TearDown() override {
+    ASSERT_NO_FATAL_FAILURE(stop_clients());
     EXPECT_THAT(errors, testing::IsEmpty());
     EXPECT_GT(expected_total, 0);
     Result<ByteBuffer> reply = execute_query("SELECT sum(total) FROM ks.t");
     ASSERT_OK(reply);
     const client::ResultSet rows = client::ResultSet::decode(std::move(*reply)).value();
-    EXPECT_EQ(client::decode_integer<int64_t>(rows.get_row(0)[0]), expected_total);
+    const int64_t total = client::decode_integer<int64_t>(rows.get_row(0)[0]).value();
+    EXPECT_GE(total, expected_total);
+    EXPECT_LE(total, expected_total + static_cast<int64_t>(unknown_outcome_count));
   }
 
   void add_and_drop_columns() {
@@ -105,6 +113,7 @@ class ForwardedIncrementTest : public testing::Test {
   int next_key = 0;
   int64_t expected_total = 0;
   std::vector<std::string> errors;
+  size_t unknown_outcome_count = 0;  // Of `errors`.
 };
 
 TEST_F(ForwardedIncrementTest, SurvivesPlannedRestarts) {
@@ -139,6 +148,28 @@ TEST_F(ForwardedIncrementTest, AvoidsALeaderBehindABrokenLink) {
   simulation.run_for(500ms);
   start_clients();
   simulation.run_for(8s);
+}
+
+// A known issue: the totals that a leader replicates include its shards of the row's other
+// counters.
+TEST_F(ForwardedIncrementTest, KnownIssueDropOfAnIncrementedColumnFailsOtherIncrements) {
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_OK(execute_query(fmt::format("ALTER TABLE ks.t ADD c{} counter", index)));
+    if (index == 0) start_clients();
+    for (int key = 0; key < kKeyCount; ++key) {
+      const std::string text = fmt::format("UPDATE ks.t SET c{} += 1 WHERE k = {}", index, key);
+      ASSERT_OK(simulation
+                    .run_task(cluster.get_client_machine(),
+                              [&] { return send_query(kCoordinator, text); })
+                    .message);
+    }
+    ASSERT_OK(execute_query(fmt::format("ALTER TABLE ks.t DROP c{}", index)));
+    simulation.run_for(50ms);
+  }
+  stop_clients();
+  const size_t failure_count = std::exchange(errors, {}).size();
+  EXPECT_EQ(unknown_outcome_count, failure_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0U), "failure_count");
 }
 
 TEST_F(ForwardedIncrementTest, SurvivesChangesOfOtherColumns) {

@@ -393,6 +393,24 @@ TEST_F(MembershipTest, RepairCoversRangesThatAreBeingCopied) {
   for (size_t index = 0; index < nodes_.size(); ++index) expect_stored_keys(index, 2);
 }
 
+TEST_F(MembershipTest, RepairThatStartsDuringTheHandoverSucceeds) {
+  start_with_data(3);
+  const size_t joining = add_node();
+  const auto is_in_handover = [&] {
+    const auto transition = get_topology().transition;
+    return transition && transition->stage == cluster::TransitionStage::handover;
+  };
+  ASSERT_TRUE(simulation_.run_until([&] { return get_topology().nodes.size() > joining; }, 1min));
+  const NodeId joining_id = get_topology().nodes.back().id;
+  // The delay makes each stage last longer than the failure detector needs to mark the node up.
+  for (size_t index = 0; index < joining; ++index) {
+    simulation_.set_link_delay(*machines_[joining], *machines_[index], 100ms);
+  }
+  ASSERT_TRUE(simulation_.run_until(
+      [&] { return is_in_handover() && first_cores_[0]->cluster->is_node_up(joining_id); }, 5min));
+  EXPECT_OK(synchronize_ring(0));
+}
+
 // A known issue: a start must save its boot, and even the reserve of that file needs new blocks.
 TEST_F(MembershipTest, KnownIssueFullCopyOnWriteDiskPreventsAStart) {
   start_with_data(3);
