@@ -115,6 +115,11 @@ Task<Result<>> IncrementRouter::send_deltas(const PlannedReplica& target,
       *target.replica->get_remote_endpoint(), get_increment_verb(), serialize(request),
       options.deadline);
   if (!response) {
+    // The node has restarted with fewer cores, and has rejected the connection.
+    if (response.error().code == ErrorCode::not_found) {
+      response.error().code = ErrorCode::unavailable;
+      response.error().outcome = WriteOutcome::not_applied;
+    }
     if (response.error().code == ErrorCode::not_ready)
       refusal_times_[target.node] = get_cached_time();
     gate_.follow_refusal(*target.replica, response.error());
