@@ -67,3 +67,5 @@ So the aim of 200 events without such a failure was not met in one run.
 - The tables are small, so a join or rebuild lasts seconds, and a fault often misses its copy.
 - Bids are `IN` queries on one connection. The C++ client is not part of the load.
 - A refresh repeats its statements until they succeed, so their failures are printed but not counted. No read checks that a write has reached the other datacenter, except those at `ALL`.
+
+A review found two excuses of these runs too broad. An increment may fail within 1 s of a replica's planned stop too, and a read through the alias may go back behind a failed write even without a switch.
