@@ -48,3 +48,8 @@ Core 0 may install a new address only after all other cores, because it then fen
 
 A rebooted node still waits for a witness with a frozen core. That core may hold the only other copy of a write that the two acknowledged, and its siblings keep acknowledging writes that no observation covers.
 An answer without it would be the answer of a dead replica, and `RollbackOfWritesBesideAPausedCoreCausesNoStaleRead` shows the stale read that follows.
+
+## A test that hung once
+
+On an overloaded machine, `test_schema_statement_is_refused_before_any_effect` once got no response, and the statement was applied after the thaw. The node had logged no frozen core, and 18 further runs passed.
+The harness froze the newest thread with the core's name, and a new I/O worker has that name until it first runs. It now takes the oldest. That cause is a guess: a frozen core that holds a lock of the allocator would look the same.

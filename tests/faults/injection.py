@@ -56,11 +56,13 @@ def pause_node(node: Node) -> Iterator[None]:
 @contextmanager
 def freeze_core(node: Node, core: int) -> Iterator[None]:
     """Stops the thread of `core`, as a debugger does. The other threads keep running."""
-    thread_id = -1
+    thread_ids = []
     for path in Path(f"/proc/{node.get_pid()}/task").glob("*/comm"):
         with suppress(FileNotFoundError, ProcessLookupError):  # Kernel workers come and go.
             if path.read_text() == f"core-{core}\n":
-                thread_id = int(path.parent.name)
+                thread_ids.append(int(path.parent.name))
+    # A new thread has the name of its creator until it first runs. /proc lists the oldest first.
+    thread_id = thread_ids[0]
     ptrace = ctypes.CDLL(None, use_errno=True).ptrace
     ptrace.argtypes = [ctypes.c_long] * 4
     for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):

@@ -1,5 +1,6 @@
 // The snapshots of a dropped or truncated table hold each logged batch whole.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "backup/backup_context.h"
 #include "cluster/cluster_metadata.h"
@@ -204,6 +205,28 @@ TEST_F(DroppedTableBatchTest,
 
 TEST_F(DroppedTableBatchTest, UndoneDropsOfTwoKeyspacesHaveWholeBatchesIfTheFirstRowIsDroppedLast) {
   undo_drops_of_both_keyspaces("other");
+}
+
+// The replay applies the parts of `ks` although it cannot copy the record to `aux`.
+TEST_F(DroppedTableBatchTest, KnownIssueUndoneDropOfAKeyspaceBesideADownNodeHasPartialBatches) {
+  execute_queries({"DROP KEYSPACE aux",
+                   "CREATE KEYSPACE aux WITH replication = {'class': 'SimpleStrategy', "
+                   "'replication_factor': 1}"});
+  create_tables();
+  other_table_ = "aux.b";
+  ASSERT_OK(send_query(make_batch()));
+  const std::string name = get_snapshot_name();
+  cluster_.get_machine(4).pause_process();
+  for (int index = 0; index < 100; ++index) {
+    cluster_.get_client_machine().spawn_task([this]() -> Task<> { co_await send_batch(0); });
+  }
+  simulation_.run_for(1s);
+  cluster_.get_machine(4).kill_process();
+  simulation_.run_for(40s);
+  ASSERT_OK(send_query("DROP KEYSPACE ks"));
+  start_node(4);
+  restore_table(name);
+  EXPECT_NONFATAL_FAILURE(expect_whole_batches(), "is empty");
 }
 
 // The replicas confirm the schema of the batches before the drop, and get their records after it.
