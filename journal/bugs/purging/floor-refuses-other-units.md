@@ -14,10 +14,15 @@ The first version took the coarsest unit among the buckets with a later purge ti
 
 The second version counted a whole bucket under the unit of its highest timestamp. A third model showed that one stray timestamp then outweighed 5,000 others. Each unit now has its own buckets, which needs no new format.
 
-Rejected on paper: to raise no floor outside microseconds keeps the keys of such tables for ever. To keep the floor below the lowest live timestamp lets one row without a TTL stop all purging.
+The third version still failed that model's case with few later deletions. The 5,000 were purged first, and the stray one was then the majority. A majority of what is not yet purged is the wrong evidence.
+The floor now moves to a finer unit only for a bucket that is later than every known use of a coarser one. The evidence is the current floor, and the latest timestamp in seconds and in milliseconds of each SSTable,
+live items included. Those are stored as buckets of size 0, so a table in microseconds has none. Timestamps that are over an hour ahead are ignored, or one of them would stop purging until its time.
+
+Rejected on paper: to count the live bytes of each unit lets a backfill with a constant low timestamp stop all purging. To raise no floor outside microseconds keeps the keys of such tables for ever. To keep the floor below the lowest live timestamp lets one row without a TTL stop all purging.
 
 **Cost.** Tombstones with timestamps in seconds or milliseconds now wait for `max_write_age_seconds` like the others. Those with version numbers from about 1.8 billion to 100 billion look like future seconds, and stay.
+A table in microseconds whose floor has never risen keeps the tombstones from before a stray write in a coarser unit until a later one is due.
 
-**What remains.** A stray timestamp still raises the floor if its unit has most of the table's deletions and expiring values on its core, and version numbers above 10^9 can look like past times.
+**What remains.** Each core decides alone. A stray timestamp still raises the floor if its unit has most of the deletions and expiring values on its core, and that core has no later write that is a time in a coarser unit. Version numbers above 10^9 can look like past times.
 
-**Tests.** `TimestampFloorTest.WriteAgeAppliesToTimestampsInMilliseconds`, `StrayTimestampTest`.
+**Tests.** `TimestampFloorTest.WriteAgeAppliesToTimestampsInMilliseconds`, `StrayTimestampTest`, `CoarseUnitTest`.

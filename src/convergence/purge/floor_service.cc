@@ -33,7 +33,7 @@ void raise_floor(NeededFloors& floors, TableId table_id, Timestamp floor) {
 
 // Returns the floor that lets `core` purge the tombstones of `table` that are old enough.
 Task<Timestamp> find_needed_floor(const PurgeCore& core, const TableSchema& table,
-                                  WallSeconds purge_time) {
+                                  WallSeconds purge_time, Timestamp current_floor) {
   const PurgeState& state = core.gate->get_state();
   const int32_t max_age = get_max_write_age_seconds(table.options);
   // Both are 0 while the table has a hold, and the first also while it is loading.
@@ -44,7 +44,7 @@ Task<Timestamp> find_needed_floor(const PurgeCore& core, const TableSchema& tabl
   Timestamp floor = kMissingTimestamp;
   if (horizon == 0 || max_seconds <= 0) co_return floor;
   const storage::TableSnapshot snapshot = core.store->get_tree().get_snapshot(table.table_id);
-  FloorCandidates candidates(horizon, max_seconds);
+  FloorCandidates candidates(horizon, max_seconds, current_floor);
   std::vector<const storage::PurgeStatistics*> file_statistics;
   for (const auto& run : snapshot->runs) {
     for (const storage::RunFile& file : run->files) {
@@ -85,10 +85,9 @@ Task<NeededFloors> list_needed_floors(const PurgeCore& core, WallSeconds purge_t
   for (const auto& [keyspace_name, keyspace] : schema->keyspaces) {
     for (const auto& [name, table] : keyspace->tables) {
       if (!uses_timestamp_floor(*schema, *table)) continue;
-      const Timestamp floor = co_await find_needed_floor(core, *table, purge_time);
-      if (floor > schema->timestamp_floors->get_floor(table->table_id)) {
-        floors[table->table_id] = floor;
-      }
+      const Timestamp current_floor = schema->timestamp_floors->get_floor(table->table_id);
+      const Timestamp floor = co_await find_needed_floor(core, *table, purge_time, current_floor);
+      if (floor > current_floor) floors[table->table_id] = floor;
       co_await yield_if_needed();
     }
   }

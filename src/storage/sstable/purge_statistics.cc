@@ -12,6 +12,8 @@ namespace {
 // with time across keys. Its expiry raises no floor, because that would refuse the first version of
 // every new key.
 constexpr Timestamp kMinClockTimestamp = 1'000'000'000;
+// A timestamp that is further ahead does not show when its unit was last used.
+constexpr int64_t kMaxClockLeadSeconds = 3600;
 
 }  // namespace
 
@@ -55,6 +57,9 @@ ItemBounds PurgeStatisticsBuilder::add_data(const PartitionView& data) {
         bounds.max_purge_time, item.purge_time == 0 ? PurgeStatistics::kNever : item.purge_time);
     if (item.column_id) add_to_column(*item.column_id, item.size);
     if (item.purge_time != 0) add_to_buckets(item);
+    if (get_time_unit_index(item.timestamp) < latest_coarse_timestamps_.size()) [[unlikely]] {
+      record_coarse_timestamp(item.timestamp);
+    }
   });
   statistics_.min_timestamp = min_timestamp;
   statistics_.max_timestamp = max_timestamp;
@@ -76,6 +81,14 @@ void PurgeStatisticsBuilder::add_to_buckets(const DataItem& item) {
   TombstoneBucket& bucket = tombstone_buckets_[index][get_time_unit_index(item.timestamp)];
   add_to_bucket(bucket, item.size - item.value_size);
   bucket.max_timestamp = std::max(bucket.max_timestamp, item.timestamp);
+}
+
+void PurgeStatisticsBuilder::record_coarse_timestamp(Timestamp timestamp) {
+  const size_t unit_index = get_time_unit_index(timestamp);
+  const Timestamp max_timestamp = (now_ + kMaxClockLeadSeconds) * kTicksPerSecond[unit_index];
+  if (timestamp < kMinClockTimestamp || timestamp > max_timestamp) return;
+  Timestamp& latest_timestamp = latest_coarse_timestamps_[unit_index];
+  latest_timestamp = std::max(latest_timestamp, timestamp);
 }
 
 void PurgeStatisticsBuilder::add_to_column(ColumnId column_id, uint64_t size) {
@@ -104,6 +117,10 @@ PurgeStatistics PurgeStatisticsBuilder::build_statistics(bool has_tombstone_buck
     }
     if (bucket.size != 0) statistics.buckets.push_back(bucket);
     if (value_buckets_[index].size != 0) statistics.value_buckets.push_back(value_buckets_[index]);
+  }
+  for (const Timestamp timestamp : latest_coarse_timestamps_) {
+    if (!has_tombstone_buckets || timestamp == 0) continue;
+    statistics.tombstone_buckets.push_back({PurgeStatistics::kNever, 0, timestamp});
   }
   statistics.buckets.shrink_to_fit();
   statistics.value_buckets.shrink_to_fit();

@@ -14,17 +14,18 @@ struct PurgeBucket {
   uint64_t size = 0;
 };
 
-// Like PurgeBucket, for tombstones and for expiring items without their values.
+// Like PurgeBucket, for tombstones and for expiring items without their values. A bucket of size 0
+// never expires, and records the latest timestamp of any item in seconds or in milliseconds.
 struct TombstoneBucket {
   uint64_t max_time = 0;
   uint64_t size = 0;
   Timestamp max_timestamp = kMissingTimestamp;
 };
 
-// Timestamps may be Unix times in seconds, milliseconds or microseconds, which have the indexes 0
-// to
-// 2. The boundaries are the year 5138 in the coarser unit, and 1973 in the finer one.
+// Timestamps may be Unix times in seconds, milliseconds or microseconds, with the indexes 0 to 2.
+// The boundaries are the year 5138 in the coarser unit, and 1973 in the finer one.
 inline constexpr size_t kTimeUnitCount = 3;
+inline constexpr std::array<int64_t, kTimeUnitCount> kTicksPerSecond = {1, 1'000, 1'000'000};
 inline size_t get_time_unit_index(Timestamp timestamp) {
   if (timestamp < 100'000'000'000) return 0;
   return timestamp < 100'000'000'000'000 ? 1 : 2;
@@ -77,6 +78,7 @@ class PurgeStatisticsBuilder {
 
   size_t get_bucket_index(WallSeconds time) const;
   void add_to_buckets(const DataItem& item);
+  void record_coarse_timestamp(Timestamp timestamp);
   void add_to_column(ColumnId column_id, uint64_t size);
 
   const WallSeconds now_;
@@ -87,6 +89,8 @@ class PurgeStatisticsBuilder {
   // A bucket has one unit, or a stray timestamp would make all its bytes count for a finer one.
   std::array<std::array<TombstoneBucket, kTimeUnitCount>, 2 * kBucketsPerDirection>
       tombstone_buckets_{};
+  // In seconds and in milliseconds, or 0.
+  std::array<Timestamp, kTimeUnitCount - 1> latest_coarse_timestamps_{};
 };
 
 }  // namespace widecore::storage

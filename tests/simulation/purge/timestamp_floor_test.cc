@@ -187,6 +187,53 @@ TEST_P(StrayTimestampTest, InACoarserUnitDoesNotStopPurging) {
 INSTANTIATE_TEST_SUITE_P(Units, StrayTimestampTest,
                          testing::Values(1'000, 1'000'000, 1'000'000'000'000));
 
+// The parameter divides a time in microseconds to give one in milliseconds or seconds.
+class CoarseUnitTest : public StrayTimestampTest {
+ protected:
+  void delete_with_default_timestamp() {
+    write_to_all("DELETE FROM t WHERE k = 'a' AND c = 0");
+    simulation.run_for(2s);
+  }
+};
+
+TEST_P(CoarseUnitTest, OnlyDeletionInAFinerUnitDoesNotRefuseLaterWrites) {
+  delete_with_default_timestamp();
+  write_to_all(fmt::format("INSERT INTO t (k, c, v) VALUES ('a', 1, 'x') USING TIMESTAMP {}",
+                           get_time() / GetParam()));
+  try_purge();
+  write_to_all(format_insert("b", get_time() / GetParam()));
+  EXPECT_THAT(select_values("b"), ElementsAre("value"));
+}
+
+// Partition c is on another core than the deletion.
+TEST_P(CoarseUnitTest, KnownIssueLaterWriteOnAnotherCoreDoesNotKeepItsUnit) {
+  delete_with_default_timestamp();
+  write_to_all(format_insert("c", get_time() / GetParam()));
+  ASSERT_TRUE(try_purge());
+  expect_refusal(format_insert("b", get_time() / GetParam()));
+}
+
+TEST_P(CoarseUnitTest, StrayDeletionThatOutlivesTheOthersDoesNotRefuseLaterWrites) {
+  delete_with_default_timestamp();
+  for (int row = 1; row <= 20; ++row) {
+    write_to_all(fmt::format("DELETE FROM t USING TIMESTAMP {} WHERE k = 'a' AND c = {}",
+                             get_time() / GetParam(), row));
+  }
+  for (int round = 0; round < 3; ++round) try_purge();
+  EXPECT_GE(get_floor(), start_time_ / GetParam());
+  write_to_all(format_insert("b", get_time() / GetParam()));
+  EXPECT_THAT(select_values("b"), ElementsAre("value"));
+}
+
+TEST_P(CoarseUnitTest, TableThatChangesToMicrosecondsIsPurged) {
+  write_to_all(format_insert("b", get_time() / GetParam()));
+  write_to_all(format_insert("c", 5 * get_time() / GetParam()));
+  delete_with_default_timestamp();
+  EXPECT_TRUE(try_purge());
+}
+
+INSTANTIATE_TEST_SUITE_P(Units, CoarseUnitTest, testing::Values(1'000, 1'000'000));
+
 TEST_F(TimestampFloorTest, DeletionBelowTheFloorIsAccepted) {
   write_to_all(format_insert("b", 1));
   delete_partition(start_time_);
