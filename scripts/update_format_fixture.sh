@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Archives a small data directory in today's formats, which tests/faults/test_formats.py then reads.
-# usage: scripts/update_format_fixture.sh [NAME]     (default: version9b)
+# usage: scripts/update_format_fixture.sh [NAME]     (default: version9c)
 # Once a format has been released, keep its archive and choose a new NAME.
 source "$(dirname "$0")/common.sh"
 
@@ -10,4 +10,4 @@ if [[ -z ${WIDECORE_BINARY:-} ]]; then
   cmake --build build/dev --target widecore --parallel "$(nproc)"
 fi
 PYTHONPATH=tests unshare --map-root-user --net $PYTHON_ENVIRONMENT/bin/python -m faults.test_formats \
-  "tests/faults/fixtures/${1:-version9b}.tar.xz" >/dev/null
+  "tests/faults/fixtures/${1:-version9c}.tar.xz" >/dev/null

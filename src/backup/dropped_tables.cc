@@ -11,6 +11,7 @@
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_service.h"
 #include "convergence/recovery/recovery_service.h"
+#include "cql/execution/batch_log_rows.h"
 #include "model/table_options.h"
 #include "runtime/cross_core.h"
 #include "runtime/metrics.h"
@@ -22,7 +23,7 @@
 namespace widecore::backup {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCDROPPD", 5};
+constexpr RecordFormat kStateFormat{"WCDROPPD", 6};
 constexpr Duration kSaveRetryDelay = 1s;
 constexpr Duration kSnapshotRetryDelay = 1min;
 constexpr Duration kWitnessRetryDelay = 1s;
@@ -90,6 +91,10 @@ bool apply_loss(DroppedTable& table, const convergence::Loss& loss) {
 
 }  // namespace
 
+std::shared_ptr<const TableSchema> DroppedBatchLog::get_table() const {
+  return cql::list_batch_logs(*schema).front();
+}
+
 std::optional<MetadataEpoch> find_intact_placement_epoch(BackupContext& context) {
   const BackupServices& services = context.get_services();
   const cluster::Topology& topology = services.cluster.get_metadata()->get_topology();
@@ -117,6 +122,11 @@ WallSeconds DroppedTableService::get_expiry_time(const DroppedTable& table) cons
 size_t DroppedTableService::count_pending_snapshots() const {
   return std::ranges::count_if(state_.tables,
                                [](const auto& table) { return table.schema != nullptr; });
+}
+
+bool DroppedTableService::is_snapshot_pending(TableId table_id) const {
+  const auto table = std::ranges::find(state_.tables, table_id, &DroppedTable::table_id);
+  return table != state_.tables.end() && table->schema != nullptr;
 }
 
 std::optional<NodeId> DroppedTableService::find_awaited_witness() const {
@@ -212,11 +222,69 @@ void DroppedTableService::apply_metadata(const cluster::ClusterMetadata& metadat
       has_new_tables_.set();
     }
   }
+  add_dropped_batch_logs(schema);
   state_.schema = {.keyspaces = schema.keyspaces,
                    .next_table_id = schema.next_table_id,
                    .feature_level = schema.feature_level,
                    .timestamp_floors = schema.timestamp_floors};
   has_unpublished_change_.set();
+}
+
+void DroppedTableService::add_dropped_batch_logs(const Schema& schema) {
+  const auto add_logs = [&](const Schema& earlier_schema) {
+    for (const auto& log : cql::list_batch_logs(earlier_schema)) {
+      const auto live_log = schema.find_table(log->keyspace, kBatchLogTableName);
+      if (log->table_id >= schema.next_table_id ||
+          (live_log != nullptr && live_log->table_id == log->table_id) ||
+          std::ranges::any_of(state_.batch_logs, [&](const DroppedBatchLog& known_log) {
+            return known_log.get_table()->table_id == log->table_id;
+          })) {
+        continue;
+      }
+      Schema saved_schema{.feature_level = earlier_schema.feature_level};
+      saved_schema.keyspaces[log->keyspace] = std::make_shared<KeyspaceSchema>(
+          KeyspaceSchema{log->keyspace,
+                         earlier_schema.find_keyspace(log->keyspace)->replication,
+                         {{log->name, log}}});
+      DroppedBatchLog dropped_log{std::make_shared<Schema>(std::move(saved_schema)),
+                                  list_table_ids(schema)};
+      for (const DroppedTable& table : state_.tables) {
+        if (table.schema) dropped_log.pending_table_ids.push_back(table.table_id);
+      }
+      state_.batch_logs.push_back(std::move(dropped_log));
+      has_new_tables_.set();
+    }
+  };
+  add_logs(state_.schema);
+  if (!startup_losses_) return;
+  // Format version 5 has a dropped log only in the schemas of its keyspace's pending tables.
+  for (const DroppedTable& table : state_.tables) {
+    if (table.schema) add_logs(*table.schema);
+  }
+}
+
+void DroppedTableService::release_batch_logs() {
+  for (DroppedBatchLog& log : state_.batch_logs) {
+    std::erase_if(log.pending_table_ids,
+                  [&](TableId table_id) { return !is_snapshot_pending(table_id); });
+  }
+  std::erase_if(state_.batch_logs, [](const DroppedBatchLog& log) {
+    return log.is_checked && log.pending_table_ids.empty();
+  });
+}
+
+Task<> DroppedTableService::check_batch_logs() {
+  for (const DroppedBatchLog& log : std::vector(state_.batch_logs)) {
+    if (log.is_checked) continue;
+    const Semaphore::Permit permit = co_await context_.snapshot_mutex.acquire();
+    if (const Result<> result = co_await mark_snapshots_with_lost_records(context_, log); !result) {
+      log_warning("batch log of the dropped keyspace {}, will retry: {}", log.get_table()->keyspace,
+                  result.error().message);
+      continue;
+    }
+    std::ranges::find(state_.batch_logs, log.schema, &DroppedBatchLog::schema)->is_checked = true;
+    has_unpublished_change_.set();
+  }
 }
 
 void DroppedTableService::record_data_loss(const convergence::Loss& loss) {
@@ -235,6 +303,10 @@ Task<> DroppedTableService::run_publication_loop() {
     for (const DroppedTable& table : state_.tables) {
       if (table.schema)
         std::ranges::copy(list_table_ids(*table.schema), std::back_inserter(table_ids));
+    }
+    release_batch_logs();
+    for (const DroppedBatchLog& log : state_.batch_logs) {
+      table_ids.push_back(log.get_table()->table_id);
     }
     const TableId next_table_id = state_.schema.next_table_id;
     ByteBuffer serialized = co_await serialize_preemptibly<TableSchema>(state_);
@@ -257,7 +329,10 @@ Task<> DroppedTableService::run_snapshot_loop() {
     // A verified disk needs fewer witnesses.
     const bool is_verified = context_.recovery.get_status().is_verified;
     if (std::exchange(was_verified, is_verified) != is_verified) awaited_witnesses_.clear();
-    for (DroppedTable& entry : std::vector(state_.tables)) {
+    // The check of a log precedes the snapshots of the tables that were dropped with it.
+    std::vector<DroppedTable> tables = state_.tables;
+    co_await check_batch_logs();
+    for (DroppedTable& entry : tables) {
       const DroppedTable table = std::move(entry);  // Each iteration frees one schema.
       Result<> result;
       if (get_expiry_time(table) <= context_.clock.get_purge_seconds()) {
@@ -271,10 +346,7 @@ Task<> DroppedTableService::run_snapshot_loop() {
         log_warning("snapshot {}, will retry: {}", table.snapshot_name, result.error().message);
       }
     }
-    const auto is_finished = [&](TableId table_id) {
-      const auto table = std::ranges::find(state_.tables, table_id, &DroppedTable::table_id);
-      return table == state_.tables.end() || table->schema == nullptr;
-    };
+    const auto is_finished = [&](TableId table_id) { return !is_snapshot_pending(table_id); };
     std::erase_if(verified_table_ids_, is_finished);
     std::erase_if(awaited_witnesses_, [&](const auto& entry) { return is_finished(entry.first); });
     std::erase_if(next_write_times_, [&](const auto& entry) { return is_finished(entry.first); });

@@ -29,6 +29,20 @@ struct DroppedTable {
   WIDECORE_FIELDS(table_id, snapshot_name, drop_time, schema, intact_placement_epoch, lost_spans)
 };
 
+// The batch log of a dropped keyspace. The stores keep it while a snapshot depends on its records.
+struct DroppedBatchLog {
+  std::shared_ptr<const Schema> schema;  // Has only the log.
+  // Ascending: the tables that existed after the drop. No replay applies its records to them.
+  std::vector<TableId> surviving_table_ids;
+  // The tables that were dropped no later than the log, and whose snapshots are pending.
+  std::vector<TableId> pending_table_ids;
+  // Whether mark_snapshots_with_lost_records() has succeeded.
+  bool is_checked = false;
+  WIDECORE_FIELDS(schema, surviving_table_ids, pending_table_ids, is_checked)
+
+  std::shared_ptr<const TableSchema> get_table() const;
+};
+
 // Returns the epoch of the node's ranges, unless it lacks data of them or they are moving. Neither
 // recovery nor a topology change copies a dropped table. The verification of the live tables does
 // not count, because a pending snapshot consults its own witnesses. Core 0 only.
@@ -46,6 +60,7 @@ class DroppedTableService {
   Task<Result<>> start_service();
 
   const std::vector<DroppedTable>& get_tables() const { return state_.tables; }
+  const std::vector<DroppedBatchLog>& get_batch_logs() const { return state_.batch_logs; }
   size_t count_pending_snapshots() const;
   // A node that a pending snapshot waits for, because only it may know of a rollback of this disk.
   std::optional<NodeId> find_awaited_witness() const;
@@ -66,11 +81,17 @@ class DroppedTableService {
     // The last schema that was examined, from which the drops during a downtime follow.
     Schema schema;
     std::vector<DroppedTable> tables;
-    MetadataEpoch placement_epoch;  // When `schema` was last known to be current.
-    WIDECORE_FIELDS(schema, tables, placement_epoch)
+    MetadataEpoch placement_epoch;            // When `schema` was last known to be current.
+    std::vector<DroppedBatchLog> batch_logs;  // From format version 6 on.
+    WIDECORE_FIELDS(schema, tables, placement_epoch, batch_logs)
   };
 
+  bool is_snapshot_pending(TableId table_id) const;
   void apply_metadata(const cluster::ClusterMetadata& metadata);
+  // Adds the batch logs that `schema` has dropped, once the state has its dropped tables.
+  void add_dropped_batch_logs(const Schema& schema);
+  void release_batch_logs();
+  Task<> check_batch_logs();
   void record_data_loss(const convergence::Loss& loss);
   Task<Result<>> check_is_no_base(std::string name);
   // Saves the state and passes it to the stores, after each change.

@@ -3,6 +3,7 @@
 #include "backup/backup_hold.h"
 #include "backup/dropped_tables.h"
 #include "backup/table_selection.h"
+#include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_gate.h"
 #include "cql/execution/batch_log_rows.h"
@@ -27,42 +28,6 @@ struct SavedBatchQuery {
   WIDECORE_FIELDS(table_id)
 };
 
-// The batch logs that a snapshot reads, and the order in which their tables were dropped.
-struct BatchSources {
-  struct Log {
-    std::string keyspace;
-    std::shared_ptr<const Schema> saved_schema;  // Present if the log is dropped.
-  };
-  std::map<TableId, Log> logs;
-  // By id of a table or log. Those that exist have the maximum. Those that were dropped before the
-  // snapshot's table are absent.
-  std::map<TableId, size_t> drop_indexes;
-};
-
-// A batch over several keyspaces may have only the record of another one, which may have been
-// dropped since. The stores keep the log of each pending snapshot.
-BatchSources list_batch_sources(const Schema& live_schema, std::span<const DroppedTable> tables,
-                                TableId table_id) {
-  BatchSources sources;
-  const auto add_schema = [&](const Schema& schema, size_t drop_index,
-                              const std::shared_ptr<const Schema>& saved_schema) {
-    for (const auto& log : cql::list_batch_logs(schema)) {
-      sources.logs[log->table_id] = {log->keyspace, saved_schema};
-    }
-    for (const auto& [keyspace_name, keyspace] : schema.keyspaces) {
-      for (const auto& [name, table] : keyspace->tables) {
-        sources.drop_indexes[table->table_id] = drop_index;
-      }
-    }
-  };
-  for (auto table = std::ranges::find(tables, table_id, &DroppedTable::table_id);
-       table != tables.end(); ++table) {
-    if (table->schema != nullptr) add_schema(*table->schema, table - tables.begin(), table->schema);
-  }
-  add_schema(live_schema, std::numeric_limits<size_t>::max(), nullptr);
-  return sources;
-}
-
 // Returns the buckets of the log of `keyspace` that this node replicates. Any other bucket may have
 // a record whose deletion went to other nodes. A dropped log has a `saved_origin`.
 std::vector<std::string> list_local_buckets(const cluster::ClusterMetadata& metadata,
@@ -81,42 +46,89 @@ std::vector<std::string> list_local_buckets(const cluster::ClusterMetadata& meta
   return keys;
 }
 
+using BatchVisitor = absl::FunctionRef<Task<Result<>>(const cql::StoredBatch&)>;
+
+Task<Result<>> visit_bucket(BackupContext& context, PartitionKey bucket, BatchVisitor visit_batch) {
+  ByteBuffer ranges;
+  // The rows with negative times are completed batches.
+  cql::append_time_range(ranges, 0);
+  while (true) {
+    const ReadCommand command{.key = bucket,
+                              .slice = {.ranges = ranges},
+                              .now = get_wall_seconds(),
+                              .bypass_cache = true};
+    ReadResult result;
+    CO_RETURN_IF_ERROR(co_await run_on_owning_core(context.get_services(), bucket.token, [&] {
+      return context.get_services().store.read_partition(command, result,
+                                                         storage::LostSpanPolicy::ignore);
+    }));
+    for (EntryCursor entry(parse_partition(result.partition).entries); entry.is_valid();
+         entry.advance()) {
+      Cell cell;
+      if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
+      CO_ASSIGN_OR_RETURN(const cql::StoredBatch batch, co_await cql::decode_batch(cell.value));
+      CO_RETURN_IF_ERROR(co_await visit_batch(batch));
+    }
+    if (!result.has_more) co_return Result<>();
+    const ByteBuffer previous_ranges = std::exchange(ranges, {});
+    intersect_ranges(previous_ranges, {.start = result.resume_position}, ranges);
+    co_await yield_if_needed();
+  }
+}
+
+// Visits this node's records of `log`. `saved_schema` is null unless `metadata` has dropped it.
+Task<Result<>> visit_local_records(BackupContext& context, const cluster::ClusterMetadata& metadata,
+                                   const TableSchema& log, const Schema* saved_schema,
+                                   BatchVisitor visit_batch) {
+  std::optional<SnapshotOrigin> saved_origin;
+  if (saved_schema != nullptr) {
+    saved_origin = co_await describe_origin(metadata, *saved_schema, "", 0);
+  }
+  for (const std::string& key : list_local_buckets(metadata, saved_origin, log.keyspace)) {
+    CO_RETURN_IF_ERROR(
+        co_await visit_bucket(context, {log.table_id, compute_token(key), key}, visit_batch));
+  }
+  co_return Result<>();
+}
+
+// Afterwards the stores have each record that was accepted before `epoch`.
+Task<> wait_for_accepted_records(BackupContext& context, MetadataEpoch epoch) {
+  co_await run_on_all_cores([&]() -> Task<> {
+    const BackupServices& services = context.get_services();
+    co_await services.cluster.wait_for_epoch(epoch, kNoDeadline);
+    co_await services.store.wait_for_accepted_writes();
+  });
+}
+
+// A dropped log is not replayed. So if a table of `batch` has outlived it, only the row in that
+// table's keyspace decides whether the batch is applied.
+Task<bool> has_surviving_table(const cql::StoredBatch& batch, const DroppedBatchLog& log) {
+  for (const cql::StoredMutation& mutation : batch.mutations) {
+    co_await yield_if_needed();
+    if (std::ranges::binary_search(log.surviving_table_ids, mutation.table_id)) co_return true;
+  }
+  co_return false;
+}
+
 class BatchFileWriter {
  public:
-  BatchFileWriter(BackupContext& context, Snapshot& snapshot, const TableSchema& table,
-                  const BatchSources& sources)
-      : context_(context),
-        snapshot_(snapshot),
-        sources_(sources),
+  BatchFileWriter(Snapshot& snapshot, const TableSchema& table)
+      : snapshot_(snapshot),
         table_id_(table.table_id),
         rule_{.dropped_columns = convergence::list_dropped_columns(table)} {}
 
-  // Adds the table's mutations from the local copy of `bucket`.
-  Task<Result<>> add_bucket(PartitionKey bucket) {
-    ByteBuffer ranges;
-    // The rows with negative times are completed batches.
-    cql::append_time_range(ranges, 0);
-    while (true) {
-      const ReadCommand command{.key = bucket,
-                                .slice = {.ranges = ranges},
-                                .now = get_wall_seconds(),
-                                .bypass_cache = true};
-      ReadResult result;
-      CO_RETURN_IF_ERROR(co_await run_on_owning_core(context_.get_services(), bucket.token, [&] {
-        return context_.get_services().store.read_partition(command, result,
-                                                            storage::LostSpanPolicy::ignore);
-      }));
-      for (EntryCursor entry(parse_partition(result.partition).entries); entry.is_valid();
-           entry.advance()) {
-        Cell cell;
-        if (!entry.is_row() || !entry.get_row().get_cells().read_next(cell)) continue;
-        CO_RETURN_IF_ERROR(co_await add_batch(cell.value, bucket.table_id));
-      }
-      if (!result.has_more) co_return Result<>();
-      const ByteBuffer previous_ranges = std::exchange(ranges, {});
-      intersect_ranges(previous_ranges, {.start = result.resume_position}, ranges);
+  // Adds the table's mutations.
+  Task<Result<>> add_batch(const cql::StoredBatch& batch) {
+    for (const cql::StoredMutation& mutation : batch.mutations) {
       co_await yield_if_needed();
+      if (mutation.table_id != table_id_) continue;
+      ByteBuffer partition = clean_partition(parse_partition(mutation.partition), rule_);
+      if (parse_partition(partition).is_empty()) continue;
+      record_bytes_ += sizeof(TableId) + mutation.key.size() + partition.size();
+      record_.parts.push_back({table_id_, std::string(mutation.key), std::move(partition)});
+      if (record_bytes_ >= kRecordBytes) CO_RETURN_IF_ERROR(co_await append_record());
     }
+    co_return Result<>();
   }
 
   Task<Result<>> finish_file() {
@@ -131,30 +143,6 @@ class BatchFileWriter {
   }
 
  private:
-  Task<Result<>> add_batch(Bytes value, TableId log_table_id) {
-    CO_ASSIGN_OR_RETURN(const cql::StoredBatch batch, co_await cql::decode_batch(value));
-    // A dropped log is not replayed. So if a table of the batch has outlived it, only the row in
-    // that table's keyspace decides whether the batch is applied.
-    const size_t log_drop_index = sources_.drop_indexes.at(log_table_id);
-    for (const cql::StoredMutation& mutation : batch.mutations) {
-      co_await yield_if_needed();
-      const auto entry = sources_.drop_indexes.find(mutation.table_id);
-      if (entry != sources_.drop_indexes.end() && entry->second > log_drop_index) {
-        co_return Result<>();
-      }
-    }
-    for (const cql::StoredMutation& mutation : batch.mutations) {
-      co_await yield_if_needed();
-      if (mutation.table_id != table_id_) continue;
-      ByteBuffer partition = clean_partition(parse_partition(mutation.partition), rule_);
-      if (parse_partition(partition).is_empty()) continue;
-      record_bytes_ += sizeof(TableId) + mutation.key.size() + partition.size();
-      record_.parts.push_back({table_id_, std::string(mutation.key), std::move(partition)});
-      if (record_bytes_ >= kRecordBytes) CO_RETURN_IF_ERROR(co_await append_record());
-    }
-    co_return Result<>();
-  }
-
   Task<Result<>> append_record() {
     if (!file_) {
       CO_ASSIGN_OR_RETURN(file_, co_await SnapshotFile<SnapshotBatchRecord>::create(snapshot_, 0));
@@ -163,9 +151,7 @@ class BatchFileWriter {
     co_return co_await file_->append_record(std::exchange(record_, {}));
   }
 
-  BackupContext& context_;
   Snapshot& snapshot_;
-  const BatchSources& sources_;
   const TableId table_id_;
   const CleanupRule rule_;
   std::optional<SnapshotFile<SnapshotBatchRecord>> file_;  // Created for the first record.
@@ -181,24 +167,67 @@ Task<Result<>> save_unfinished_batches(BackupContext& context, const DroppedTabl
   if (cql::list_batch_logs(saved_schema).empty()) co_return Result<>();
   const auto metadata = context.get_services().cluster.get_metadata();
   const auto table = list_tables(saved_schema).front();
-  const BatchSources sources =
-      list_batch_sources(metadata->get_schema(), service.get_tables(), table->table_id);
-  co_await run_on_all_cores([&, epoch = metadata->get_epoch()]() -> Task<> {
-    const BackupServices& services = context.get_services();
-    co_await services.cluster.wait_for_epoch(epoch, kNoDeadline);
-    co_await services.store.wait_for_accepted_writes();
-  });
-  BatchFileWriter writer(context, snapshot, *table, sources);
-  for (const auto& [log_table_id, log] : sources.logs) {
-    std::optional<SnapshotOrigin> saved_origin;
-    if (log.saved_schema != nullptr) {
-      saved_origin = co_await describe_origin(*metadata, *log.saved_schema, "", 0);
-    }
-    for (const std::string& key : list_local_buckets(*metadata, saved_origin, log.keyspace)) {
-      CO_RETURN_IF_ERROR(co_await writer.add_bucket({log_table_id, compute_token(key), key}));
-    }
+  // A batch over several keyspaces may have only the record of another one, which may have been
+  // dropped since.
+  std::vector<DroppedBatchLog> dropped_logs;
+  for (const DroppedBatchLog& log : service.get_batch_logs()) {
+    if (std::ranges::count(log.pending_table_ids, table->table_id) != 0)
+      dropped_logs.push_back(log);
+  }
+  co_await wait_for_accepted_records(context, metadata->get_epoch());
+  BatchFileWriter writer(snapshot, *table);
+  for (const auto& log : cql::list_batch_logs(metadata->get_schema())) {
+    CO_RETURN_IF_ERROR(co_await visit_local_records(
+        context, *metadata, *log, nullptr,
+        [&](const cql::StoredBatch& batch) { return writer.add_batch(batch); }));
+  }
+  for (const DroppedBatchLog& log : dropped_logs) {
+    const auto add_batch = [&](const cql::StoredBatch& batch) -> Task<Result<>> {
+      if (co_await has_surviving_table(batch, log)) co_return Result<>();
+      co_return co_await writer.add_batch(batch);
+    };
+    CO_RETURN_IF_ERROR(co_await visit_local_records(context, *metadata, *log.get_table(),
+                                                    log.schema.get(), add_batch));
   }
   co_return co_await writer.finish_file();
+}
+
+Task<Result<>> mark_snapshots_with_lost_records(BackupContext& context,
+                                                const DroppedBatchLog& log) {
+  const auto metadata = context.get_services().cluster.get_metadata();
+  CO_ASSIGN_OR_RETURN(std::vector<Snapshot> snapshots,
+                      co_await load_all_snapshots(context.data_directory));
+  std::erase_if(snapshots, [&](const Snapshot& snapshot) {
+    const std::optional<SnapshotOrigin>& origin = snapshot.manifest.origin;
+    return !origin || !origin->is_automatic() || snapshot.manifest.batch_file_sizes.empty() ||
+           origin->cluster_id != metadata->get_topology().cluster_id;
+  });
+  if (snapshots.empty()) co_return Result<>();
+  co_await wait_for_accepted_records(context, metadata->get_epoch());
+  std::set<TableId> table_ids;
+  const auto add_table_ids = [&](const cql::StoredBatch& batch) -> Task<Result<>> {
+    if (!co_await has_surviving_table(batch, log)) co_return Result<>();
+    for (const cql::StoredMutation& mutation : batch.mutations) {
+      co_await yield_if_needed();
+      table_ids.insert(mutation.table_id);
+    }
+    co_return Result<>();
+  };
+  // An unreadable log may have a record of any table.
+  const Result<> read_status = co_await visit_local_records(context, *metadata, *log.get_table(),
+                                                            log.schema.get(), add_table_ids);
+  for (Snapshot& snapshot : snapshots) {
+    const auto table = list_tables(snapshot.manifest.schema).front();
+    if (read_status && !table_ids.contains(table->table_id)) continue;
+    snapshot.manifest.origin->hold_change_count = SnapshotOrigin::kMissingHold;
+    snapshot.manifest.origin->batch_keyspaces.insert(table->keyspace);
+    CO_RETURN_IF_ERROR(co_await write_snapshot_manifest(snapshot));
+    log_warning(
+        "snapshot {} may have parts of logged batches whose records the drop of keyspace {} has "
+        "removed",
+        snapshot.directory, log.get_table()->keyspace);
+  }
+  co_return Result<>();
 }
 
 void register_saved_batch_handler(BackupContext& context, const DroppedTableService& service) {

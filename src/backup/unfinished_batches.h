@@ -8,6 +8,7 @@
 namespace widecore::backup {
 
 struct BackupContext;
+struct DroppedBatchLog;
 class DroppedTableService;
 
 // Writes the batch file of `snapshot`, which is that of a dropped table, and sets its
@@ -16,6 +17,12 @@ class DroppedTableService;
 // SnapshotFile.
 Task<Result<>> save_unfinished_batches(BackupContext& context, const DroppedTableService& service,
                                        Snapshot& snapshot);
+
+// A snapshot that was written before the drop of `log` may have a part of a batch whose other parts
+// only the replay of that log would have applied. This records that in its manifest, so that its
+// restore is incomplete. It runs on core 0, under BackupContext::snapshot_mutex.
+// Errors: those of the filesystem.
+Task<Result<>> mark_snapshots_with_lost_records(BackupContext& context, const DroppedBatchLog& log);
 
 // Call once, on core 0, to answer check_batches_are_saved().
 void register_saved_batch_handler(BackupContext& context, const DroppedTableService& service);

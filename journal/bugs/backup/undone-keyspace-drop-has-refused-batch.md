@@ -11,6 +11,6 @@ Likewise, if both keyspaces were dropped before the first snapshot was written, 
 **Fix.** A record of a dropped log is omitted if a table of its batch has outlived that log. A snapshot also reads the logs that were dropped after its table,
 so all snapshots of a node decide by the same row. Copying the record to the surviving log was rejected: a snapshot can be hours late, and would need a quorum.
 
-**Not reproduced.** A replay that is copying the first row at the moment of the drop may store it in the surviving log after the snapshots have read that.
+**Left open.** A replay could copy the first row to the surviving log after the snapshots had read that. A [later fix](undone-keyspace-drop-loses-record.md) closed this.
 
 **Tests.** `DroppedTableBatchTest.UndoneDropOfAKeyspaceOmitsTheBatchesThatASurvivingOneRefused` and `UndoneDropsOfTwoKeyspaces*`.

@@ -9,6 +9,6 @@
 **Fix.** A replay applies the parts of a keyspace only once that keyspace's log has the record. All rows of a record have one bucket and position, so the copy is idempotent, and the replay deletes all of them, the first one last.
 A node that sees a log disappear reads the other logs from their start, because the copies have old positions. Completing the batches in `DROP KEYSPACE` was rejected: it would be refused whenever any range of another keyspace is down.
 
-**Cost.** One more write for each further keyspace of a replayed batch. Its parts wait while their keyspace's bucket has no quorum.
+**Cost.** One more write for each further keyspace of a replayed batch. Its parts wait while their keyspace's bucket has no quorum. Since a [later fix](../backup/undone-keyspace-drop-loses-record.md), all parts do.
 
 **Tests.** `BatchPurgeTest.DropOfAKeyspaceLeavesTheOtherPartsWhole`.

@@ -330,7 +330,8 @@ Task<Result<bool>> BatchLog::is_batch_obsolete(const StoredBatch& batch, const R
 }
 
 Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
-                                         TableId log_table_id, ConsistencyLevel consistency) {
+                                         TableId log_table_id, ConsistencyLevel consistency,
+                                         MetadataEpoch schema_epoch) {
   const auto metadata = cluster_.get_metadata();
   const auto table = metadata->get_schema().find_table(stored.keyspace, stored.table);
   if (table == nullptr || table->table_id != stored.table_id) {
@@ -344,6 +345,7 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
   options.creation_time = creation_time;
   options.is_replay = true;
   options.consistency = consistency;
+  options.schema_epoch = schema_epoch;
   const Result<> status = co_await coordinator_.write(*replica_map, mutation, options);
   if (status || status.error().code != ErrorCode::replica_failure) co_return status;
 
@@ -372,18 +374,39 @@ Task<Result<>> BatchLog::replay_mutation(const StoredMutation& stored, WallSecon
 }
 
 Task<Result<>> BatchLog::advance_replay(const StoredMutation& stored, WallSeconds creation_time,
-                                        TableId log_table_id, ReplayProgress& progress) {
-  const Result<> status =
-      co_await replay_mutation(stored, creation_time, log_table_id, ConsistencyLevel::quorum);
+                                        TableId log_table_id, ReplayProgress& progress,
+                                        MetadataEpoch schema_epoch) {
+  const Result<> status = co_await replay_mutation(stored, creation_time, log_table_id,
+                                                   ConsistencyLevel::quorum, schema_epoch);
   if (status) {
     progress = ReplayProgress::quorum;
   } else if (status.error().code == ErrorCode::unavailable && progress == ReplayProgress::none) {
     if (co_await replay_mutation(stored, creation_time, log_table_id,
-                                 ConsistencyLevel::local_quorum)) {
+                                 ConsistencyLevel::local_quorum, schema_epoch)) {
       progress = ReplayProgress::local_quorum;
     }
   }
   co_return status;
+}
+
+Task<Result<>> BatchLog::copy_record(const StoredBatch& batch, const RowKey& source,
+                                     const RowKey& target, Cell cell, ReplayProgress& progress) {
+  const ByteBuffer partition = encode_row(source.position, {&cell, 1}, {});
+  const StoredMutation copy{target.keyspace, kBatchLogTableName, target.table_id, source.bucket_key,
+                            partition};
+  while (true) {
+    const auto metadata = cluster_.get_metadata();
+    if (is_table_retired(metadata->get_schema(), source.keyspace, kBatchLogTableName,
+                         source.table_id)) {
+      co_return make_invalid_error("keyspace {} was dropped", source.keyspace);
+    }
+    const Result<> status = co_await advance_replay(copy, batch.creation_time, source.table_id,
+                                                    progress, metadata->get_epoch());
+    if (status || cluster_.get_metadata()->get_epoch() == metadata->get_epoch() ||
+        status.error().code != ErrorCode::stale_metadata) {
+      co_return status;
+    }
+  }
 }
 
 Result<BatchLog::Record> BatchLog::list_record_rows(const StoredBatch& batch,
@@ -420,20 +443,16 @@ Result<BatchLog::Record> BatchLog::list_record_rows(const StoredBatch& batch,
 Task<Result<BatchLog::Record>> BatchLog::replay_mutations(const StoredBatch& batch,
                                                           const RowKey& row, Cell cell) {
   CO_ASSIGN_OR_RETURN(Record record, list_record_rows(batch, row));
-  // The coordinator may have stored only the first row, which a DROP KEYSPACE would remove. So a
-  // keyspace gets its parts only once its own log has the record.
+  // The coordinator may have stored only the first row, which a DROP KEYSPACE would remove. So no
+  // part is applied before each log has the record: the snapshots of that keyspace would keep it.
   Result<> status;
-  std::set<Bytes> unrecorded_keyspaces;
+  bool has_all_rows = true;
   for (const RowKey& other_row : record) {
     if (other_row.table_id == row.table_id) continue;
-    const ByteBuffer partition = encode_row(row.position, {&cell, 1}, {});
-    const StoredMutation copy{other_row.keyspace, kBatchLogTableName, other_row.table_id,
-                              row.bucket_key, partition};
     ReplayProgress copy_progress = ReplayProgress::none;
-    const Result<> outcome =
-        co_await advance_replay(copy, batch.creation_time, row.table_id, copy_progress);
+    const Result<> outcome = co_await copy_record(batch, row, other_row, cell, copy_progress);
     if (!outcome) status = outcome;
-    if (copy_progress == ReplayProgress::none) unrecorded_keyspaces.insert(other_row.keyspace);
+    has_all_rows &= copy_progress != ReplayProgress::none;
   }
   std::vector<ReplayProgress> progress;
   if (auto entry = unfinished_replays_.extract({row.position, row.timestamp})) {
@@ -444,14 +463,11 @@ Task<Result<BatchLog::Record>> BatchLog::replay_mutations(const StoredBatch& bat
       std::clamp<size_t>(progress.size() / kReplayStepCount, 1, kMaxConcurrentReplayWrites);
   // After a timeout, each further group of mutations might wait as long.
   bool has_timed_out = false;
-  for (size_t index = 0; index < progress.size() && !has_timed_out;) {
+  for (size_t index = 0; has_all_rows && index < progress.size() && !has_timed_out;) {
     co_await yield_if_needed();
     std::vector<Task<Result<>>> writes;
     for (; index < progress.size() && writes.size() < concurrency; ++index) {
-      if (progress[index] == ReplayProgress::quorum ||
-          unrecorded_keyspaces.contains(batch.mutations[index].keyspace)) {
-        continue;
-      }
+      if (progress[index] == ReplayProgress::quorum) continue;
       writes.push_back(advance_replay(batch.mutations[index], batch.creation_time, row.table_id,
                                       progress[index]));
     }

@@ -150,10 +150,17 @@ class BatchLog {
   // the encoded `row`, which the replicas of its write_consistency already have.
   Task<Result<bool>> is_batch_obsolete(const StoredBatch& batch, const RowKey& row, Bytes record);
   Task<Result<>> replay_mutation(const StoredMutation& stored, WallSeconds creation_time,
-                                 TableId log_table_id, ConsistencyLevel consistency);
-  // Raises `progress` to a quorum, or else to a local one.
+                                 TableId log_table_id, ConsistencyLevel consistency,
+                                 MetadataEpoch schema_epoch);
+  // Raises `progress` to a quorum, or else to a local one. See RequestOptions::schema_epoch.
   Task<Result<>> advance_replay(const StoredMutation& stored, WallSeconds creation_time,
-                                TableId log_table_id, ReplayProgress& progress);
+                                TableId log_table_id, ReplayProgress& progress,
+                                MetadataEpoch schema_epoch = {});
+  // Copies the record `cell` of `batch` from `source` to `target`. A replica refuses that once it
+  // knows that the log of `source` is dropped, because its snapshots of that keyspace omit the
+  // batch.
+  Task<Result<>> copy_record(const StoredBatch& batch, const RowKey& source, const RowKey& target,
+                             Cell cell, ReplayProgress& progress);
   // Returns `row` and its counterparts in the logs of the other keyspaces of `batch`, in the order
   // of store_batch(). Errors: not_ready: this node does not know such a log yet.
   Result<Record> list_record_rows(const StoredBatch& batch, const RowKey& row) const;

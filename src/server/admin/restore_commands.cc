@@ -123,9 +123,9 @@ std::string format_table_coverage(const Json& entry) {
   }
   if (entry.value("has_partial_batches", false)) {
     text +=
-        "  These snapshots were not taken together, or without a quorum, so they may have only "
-        "parts of logged "
-        "batches. Restore another backup if that matters.\n";
+        "  These snapshots were not taken together, were taken without a quorum, or preceded the "
+        "drop of a batch log, so they may have only parts of logged batches. Restore another "
+        "backup if that matters.\n";
   }
   if (entry.value("has_later_alias_switch", false)) {
     text += fmt::format(

@@ -1,10 +1,10 @@
 // The snapshots of a dropped or truncated table hold each logged batch whole.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "backup/backup_context.h"
 #include "cluster/cluster_metadata.h"
 #include "protocol/request.h"
+#include "runtime/file.h"
 #include "simulation/backup/backup_fixture.h"
 #include "simulation/framework/direct_request.h"
 
@@ -135,6 +135,57 @@ class DroppedTableBatchTest : public BackupFixture {
       expect_whole_batches();
     }
   }
+  // Node 4, which is the only replica of some buckets of `aux`, dies after their batches have
+  // confirmed the schema. Their records then have only the row in `ks`.
+  void interrupt_records() {
+    execute_queries({"DROP KEYSPACE aux",
+                     "CREATE KEYSPACE aux WITH replication = {'class': 'SimpleStrategy', "
+                     "'replication_factor': 1}"});
+    create_tables();
+    other_table_ = "aux.b";
+    ASSERT_OK(send_query(make_batch()));
+    cluster_.get_machine(4).pause_process();
+    for (int index = 0; index < 100; ++index) {
+      cluster_.get_client_machine().spawn_task([this]() -> Task<> { co_await send_batch(0); });
+    }
+    simulation_.run_for(1s);
+    cluster_.get_machine(4).kill_process();
+    simulation_.run_for(40s);
+  }
+  // The snapshots of the table `aux.b` are written only after those of the keyspace `ks`.
+  void undo_drop_beside_pending_snapshots(std::string_view statement, bool should_restart) {
+    other_table_ = "aux.b";
+    ASSERT_OK(send_query(make_batch()));
+    const std::string name = get_snapshot_name();
+    const std::string other_name = get_snapshot_name("aux", "b");
+    const auto set_snapshot_failure = [&](bool should_fail) {
+      for (const size_t node : cluster_.list_active_nodes()) {
+        simulation_.run_task(cluster_.get_machine(node), [&]() -> Task<> {
+          // A manifest that is a directory can be neither read nor written.
+          const std::string path = "/data/snapshots/" + other_name;
+          EXPECT_OK(co_await (should_fail ? create_directories(path + "/manifest")
+                                          : remove_directory_tree(path)));
+        });
+      }
+    };
+    set_snapshot_failure(true);
+    EXPECT_GT(execute_beside_batches(statement), 0);
+    simulation_.run_for(30s);
+    ASSERT_OK(send_query("DROP KEYSPACE ks"));
+    simulation_.run_for(10s);
+    for (const size_t node : cluster_.list_active_nodes()) {
+      ASSERT_EQ(cluster_.read_metric(node, "widecore_pending_snapshots"), 1);
+      if (!should_restart) continue;
+      cluster_.get_machine(node).kill_process();
+      start_node(node);
+    }
+    set_snapshot_failure(false);
+    simulation_.run_for(1min);
+    restore_table(name);
+    run_on_all_nodes("restore", {{"name", other_name}});
+    EXPECT_OK(run_command(0, "check-restore", {{"table", "aux.b"}}));
+    expect_whole_batches();
+  }
   void restore_table(const std::string& snapshot_name) {
     simulation_.run_for(20s);  // The replay has deleted the records by then.
     create_tables();
@@ -207,26 +258,76 @@ TEST_F(DroppedTableBatchTest, UndoneDropsOfTwoKeyspacesHaveWholeBatchesIfTheFirs
   undo_drops_of_both_keyspaces("other");
 }
 
-// The replay applies the parts of `ks` although it cannot copy the record to `aux`.
-TEST_F(DroppedTableBatchTest, KnownIssueUndoneDropOfAKeyspaceBesideADownNodeHasPartialBatches) {
-  execute_queries({"DROP KEYSPACE aux",
-                   "CREATE KEYSPACE aux WITH replication = {'class': 'SimpleStrategy', "
-                   "'replication_factor': 1}"});
-  create_tables();
-  other_table_ = "aux.b";
-  ASSERT_OK(send_query(make_batch()));
+TEST_F(DroppedTableBatchTest, UndoneDropOfAKeyspaceBesideADownNodeHasWholeBatches) {
   const std::string name = get_snapshot_name();
-  cluster_.get_machine(4).pause_process();
-  for (int index = 0; index < 100; ++index) {
-    cluster_.get_client_machine().spawn_task([this]() -> Task<> { co_await send_batch(0); });
-  }
-  simulation_.run_for(1s);
-  cluster_.get_machine(4).kill_process();
-  simulation_.run_for(40s);
+  ASSERT_NO_FATAL_FAILURE(interrupt_records());
   ASSERT_OK(send_query("DROP KEYSPACE ks"));
   start_node(4);
   restore_table(name);
-  EXPECT_NONFATAL_FAILURE(expect_whole_batches(), "is empty");
+  expect_whole_batches();
+}
+
+// The snapshots have the parts of `ks`, and the second statement removes the only record.
+TEST_F(DroppedTableBatchTest, DropOfTheOnlyRecordMakesAnEarlierSnapshotIncomplete) {
+  const std::string name = get_snapshot_name();
+  ASSERT_NO_FATAL_FAILURE(interrupt_records());
+  execute_queries({"DROP TABLE ks.a", "DROP TABLE ks.b"});
+  simulation_.run_for(10s);
+  ASSERT_OK(send_query("DROP KEYSPACE ks"));
+  start_node(4);
+  simulation_.run_for(20s);
+  create_tables();
+  run_on_all_nodes("restore", {{"name", name}});
+  EXPECT_THAT(get_command_error(0, "check-restore", {{"table", "ks.a"}}),
+              HasSubstr("parts of logged batches"));
+}
+
+TEST_F(DroppedTableBatchTest, DropOfALogWithCompletedBatchesKeepsAnEarlierSnapshotComplete) {
+  other_table_ = "aux.b";
+  ASSERT_OK(send_query(make_batch()));
+  const std::string name = get_snapshot_name();
+  EXPECT_GT(execute_beside_batches("DROP TABLE ks.a"), 0);
+  simulation_.run_for(20s);
+  ASSERT_OK(send_query("DROP KEYSPACE ks"));
+  restore_table(name);
+  expect_whole_batches();
+}
+
+TEST_F(DroppedTableBatchTest, DroppedLogOutlastsTheEarlierPendingSnapshots) {
+  undo_drop_beside_pending_snapshots("TRUNCATE aux.b", /*should_restart=*/false);
+}
+
+TEST_F(DroppedTableBatchTest, DroppedLogOutlastsTheEarlierPendingSnapshotsOverARestart) {
+  undo_drop_beside_pending_snapshots("DROP KEYSPACE aux", /*should_restart=*/true);
+}
+
+// The coordinator dies between the rows of its records. Slow links then make the replays last, so
+// that some read a record before the drop, and copy it to `aux` after the snapshots.
+TEST_F(DroppedTableBatchTest, ReplayThatRunsDuringTheDropOfAKeyspaceLeavesNoPartialBatch) {
+  other_table_ = "aux.b";
+  ASSERT_OK(send_query(make_batch()));
+  const std::string name = get_snapshot_name();
+  const auto delay_links_from = [&](size_t sender, Duration delay) {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (node == sender) continue;
+      simulation_.set_link_delay(cluster_.get_machine(sender), cluster_.get_machine(node), delay);
+    }
+  };
+  delay_links_from(4, 300ms);
+  for (int index = 0; index < 500; ++index) {
+    cluster_.get_client_machine().spawn_task([this]() -> Task<> { co_await send_batch(4); });
+  }
+  simulation_.run_for(950ms);
+  cluster_.get_machine(4).kill_process();
+  delay_links_from(4, 0ms);
+  for (size_t node = 0; node < 4; ++node) delay_links_from(node, 50ms);
+  simulation_.run_for(12s);
+  ASSERT_OK(send_query("DROP KEYSPACE ks"));
+  simulation_.run_for(5s);
+  for (size_t node = 0; node < 4; ++node) delay_links_from(node, 0ms);
+  start_node(4);
+  restore_table(name);
+  expect_whole_batches();
 }
 
 // The replicas confirm the schema of the batches before the drop, and get their records after it.
