@@ -407,6 +407,8 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A witness with an empty disk verified a rolled-back one](recovery/empty-witness-verifies-disk.md)
 - [After a power loss, a replica can log a few writes twice (open)](recovery/restart-stores-a-write-twice.md)
 - [A node exits once after a restore of a disk that an empty one had replaced](recovery/exit-of-a-copy-from-before-an-empty-disk.md)
+- [A node exited after a restore of a disk from before a move](recovery/exit-of-a-copy-from-before-a-move.md)
+- [A wait reason gave two replicas the same name](recovery/wait-reason-with-a-shared-address.md)
 - [A run on a full disk made the next start count as a rollback](recovery/false-loss-after-full-disk-boot.md)
 - [Intact nodes declared a total loss after 32 restarts](recovery/false-loss-after-many-restarts.md)
 - [A rebuilt node declared all of its ranges damaged again](recovery/false-loss-after-rebuild.md)

@@ -1,8 +1,12 @@
+#include <unistd.h>
+
 #include <algorithm>
+#include <filesystem>
 #include <span>
 
 #include "cli/bench/bench_command.h"
 #include "cli/commands.h"
+#include "runtime/process.h"
 
 namespace {
 
@@ -19,6 +23,14 @@ void refuse_flags_as_values(CLI::App& command) {
 
 bool is_flag_with_empty_value(std::string_view argument) {
   return argument.starts_with("--") && argument.find('=') == argument.size() - 1;
+}
+
+// Returns only on failure. Executing the link itself would change the process name to "exe".
+void execute_program_again(char** argv) {
+  std::error_code error;
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (!error) execv(program.c_str(), argv);
+  std::perror("cannot execute the program again");
 }
 
 }  // namespace
@@ -50,5 +62,6 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "{}", app.help());
     return EXIT_FAILURE;
   }
+  if (exit_code == widecore::kReexecutionExitStatus) execute_program_again(argv);
   return exit_code;
 }

@@ -11,6 +11,12 @@ Task<> exit_process(int exit_status) {
   co_await std::suspend_always();
 }
 
+Task<> reexecute_process() {
+  WIDECORE_ASSERT(get_core_id() == 0, "core={}", get_core_id());
+  return exit_process(get_current_core().termination_signal.is_set() ? EXIT_FAILURE
+                                                                     : kReexecutionExitStatus);
+}
+
 Task<> wait_for_termination_signal() {
   WIDECORE_ASSERT(get_core_id() == 0, "core={}", get_core_id());
   co_await get_current_core().termination_signal.wait();

@@ -20,6 +20,12 @@ int64_t get_thread_allocated_bytes();
 
 // Ends the process with `exit_status`, without running destructors. It never completes.
 Task<> exit_process(int exit_status);
+// With this status, main() executes the program again instead of exiting. A simulation only reports
+// it.
+inline constexpr int kReexecutionExitStatus = 76;
+// Calls exit_process() with that status, or with EXIT_FAILURE after a termination signal. Core 0
+// only.
+Task<> reexecute_process();
 // Completes after SIGTERM or SIGINT, if RuntimeOptions::handles_signals is set. Core 0 only.
 Task<> wait_for_termination_signal();
 

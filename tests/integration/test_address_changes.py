@@ -268,6 +268,39 @@ def test_only_one_copy_of_a_disk_runs(cluster: MovableCluster) -> None:
     assert find_wrong_keys(session, range(-200, 200)) == []
 
 
+def test_image_from_before_a_move_rejoins_without_a_supervisor(cluster: MovableCluster) -> None:
+    start_with_records(cluster)
+    original, peers = cluster.nodes[2], cluster.nodes[:2]
+    image = cluster.directory / "image"
+    original.kill_process()
+    shutil.copytree(original.data_directory, image)
+    cluster.start_nodes(cluster.set_address(2, 4))
+    session = cluster.open_session(peers[0])
+    session.set_keyspace("ks")
+    write_records(session, range(200))
+    cluster.close_sessions()
+    for node in cluster.nodes:
+        node.kill_process()
+    shutil.rmtree(original.data_directory)
+    shutil.move(image, original.data_directory)
+    cluster.nodes[2] = original
+    process = cluster.launch_node(original)
+    wait_until(lambda: "some ranges are not served yet" in original.read_log(), "it has started")
+    for peer in peers:
+        cluster.launch_node(peer)
+    for node in reversed(cluster.nodes):
+        cluster.wait_until_ready(node)
+    assert "restarting: this disk predates" in original.read_log()
+    assert Path(f"/proc/{process.pid}/comm").read_text().strip() == BINARY.name[:15]
+    original.wait_until_recovered()
+    peers[0].kill_process()
+    session = cluster.open_session(original)
+    session.set_keyspace("ks")
+    assert find_wrong_keys(session, range(-200, 200)) == []
+    process.terminate()
+    assert process.wait(timeout=60) == 0
+
+
 def test_empty_node_at_an_old_address_joins_as_a_new_member(cluster: MovableCluster) -> None:
     session = start_with_records(cluster)
     old_address = cluster.nodes[2].address

@@ -8,7 +8,4 @@
 
 **Change.** The simulation allows one such exit after it has restored a copy from before a data loss.
 
-**Test.** `BootHistoryTest.CopyFromBeforeAnEmptyDiskStopsOnceIfItStartsAlone`.
-
-**A disk from before a move** exits in the same way (`AddressChangeTest.KnownIssue*`). The machine tag of the claim could show that its process has ended. But the node must still
-claim again, fence that process and invalidate its position file, and those steps precede every service. Repeating them in a running node amounts to the restart, and was not built.
+**Test.** `BootHistoryTest.CopyFromBeforeAnEmptyDiskRestartsOnceIfItStartsAlone`. The process [now restarts itself](exit-of-a-copy-from-before-a-move.md) if the successor ran on the same machine.

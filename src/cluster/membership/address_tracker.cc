@@ -131,8 +131,11 @@ Task<std::set<NodeId>> AddressTracker::list_missing_replicas(const std::set<Node
 bool AddressTracker::is_disk_superseded() const {
   const NodeInfo& member = get_local_node();
   return member.address_version > disk_claim_version_ &&
-         member.address != transport_.get_local_address() &&
-         member.address_version % kMachineTagCount != machine_tag_;
+         member.address != transport_.get_local_address() && !is_claim_from_this_machine();
+}
+
+bool AddressTracker::is_claim_from_this_machine() const {
+  return get_local_node().address_version % kMachineTagCount == machine_tag_;
 }
 
 Task<> AddressTracker::attempt_claim(std::vector<rpc::Endpoint> peers) {
@@ -220,6 +223,16 @@ void AddressTracker::handle_publication() {
   }
   if (!is_ownership_enforced_ || owns_identity()) return;
   is_ownership_enforced_ = false;
+  // This process has the lock of the data directory, so the claim's process has ended. It may not
+  // have fenced its own predecessor, which only a start can repeat.
+  if (is_claim_from_this_machine()) {
+    log_warning(
+        "restarting: this disk predates the last address claim of host id {}, which was made on "
+        "this machine",
+        format_uuid(get_local_node().host_id));
+    spawn(SchedulingClass::system, reexecute_process());
+    return;
+  }
   log_error(
       "stopping: another process has started as host id {} at {}; only one copy of a data "
       "directory may run",

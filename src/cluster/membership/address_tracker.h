@@ -50,7 +50,7 @@ class AddressTracker {
   // Completes when the exchanges that were requested before the call have ended.
   Task<> wait_for_exchanges();
   // From now on, the process ends when owns_identity() becomes false. Its peers have then fenced
-  // it, and only a start verifies a disk.
+  // it, and only a start verifies a disk. It starts again if the later claim is from this machine.
   void enforce_ownership();
   // Call after each publication of the metadata.
   void handle_publication();
@@ -71,6 +71,7 @@ class AddressTracker {
   Task<std::set<NodeId>> list_missing_replicas(const std::set<NodeId>& fenced_nodes,
                                                const std::set<NodeId>& banned_nodes);
   bool is_disk_superseded() const;
+  bool is_claim_from_this_machine() const;
   // Publishes a claim, or else waits briefly if the disk is superseded.
   Task<> attempt_claim(std::vector<rpc::Endpoint> peers);
   Task<> publish_claim(std::vector<rpc::Endpoint> peers);

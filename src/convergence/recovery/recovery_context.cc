@@ -244,7 +244,16 @@ void RecoveryContext::record_active_witnesses() {
 }
 
 std::string RecoveryContext::format_node(NodeId id) const {
-  return format_socket_address(get_metadata()->get_node(id).address);
+  const auto metadata = get_metadata();
+  const cluster::NodeInfo& node = metadata->get_node(id);
+  std::string address = format_socket_address(node.address);
+  // A member that is down keeps its last address, which another may have taken.
+  const auto has_same_address = [&](const cluster::NodeInfo& other) {
+    return other.id != id && other.is_participant() && other.address == node.address;
+  };
+  if (!node.is_participant() || std::ranges::none_of(metadata->get_nodes(), has_same_address))
+    return address;
+  return fmt::format("{} (host id {})", address, format_uuid(node.host_id));
 }
 
 Result<> RecoveryContext::check_sender(const Uuid& cluster_id, NodeId node) const {

@@ -181,6 +181,7 @@ void DiskLossInjector::restore_old_disk() {
     faults_.allow_superseded_exit(affected_node_);
   log_info("restoring the old disk of node{}", affected_node_);
   last_restored_node_ = affected_node_;
+  faults_.record_restored_disk(affected_node_);
   record_disk_loss(affected_node_);
   get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
 }

@@ -1,6 +1,7 @@
 #include "simulation/framework/fault_injector.h"
 
 #include "base/logging.h"
+#include "runtime/process.h"
 #include "simulation/framework/cancelled_replacement.h"
 #include "simulation/framework/clock_steps.h"
 #include "simulation/framework/exit_messages.h"
@@ -119,7 +120,14 @@ Result<> FaultInjector::restart_exited_nodes() {
     const std::optional<int> exit_status = cluster_.get_machine(node).get_exit_status();
     if (!exit_status) {
       // A superseded node must stop before it has verified its disk.
-      if (cluster_.is_verified(node)) superseded_nodes_.erase(node);
+      if (cluster_.is_verified(node)) {
+        superseded_nodes_.erase(node);
+        restored_nodes_.erase(node);
+      }
+      continue;
+    }
+    if (exit_status == kReexecutionExitStatus && restored_nodes_.erase(node) != 0) {
+      cluster_.start_node(node);  // As main() does.
       continue;
     }
     const std::string message =

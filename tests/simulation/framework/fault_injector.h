@@ -41,6 +41,8 @@ class FaultInjector {
   void allow_failure_exit(size_t node) { nodes_with_disk_errors_.insert(node); }
   // Until it is verified, the node may exit once, when it learns of a later address claim.
   void allow_superseded_exit(size_t node) { superseded_nodes_.insert(node); }
+  // Until it is verified, the node may call reexecute_process() once.
+  void record_restored_disk(size_t node) { restored_nodes_.insert(node); }
   void record_clone(size_t node) { cloned_nodes_.insert(node); }
   // Call when the disk of `node` becomes full, faulty or corrupt. Implies allow_failure_exit().
   void record_disk_fault(size_t node);
@@ -91,6 +93,7 @@ class FaultInjector {
   std::multimap<int, std::function<void()>> recoveries_;  // By round.
   std::set<size_t> nodes_with_disk_errors_;
   std::set<size_t> superseded_nodes_;
+  std::set<size_t> restored_nodes_;
   std::set<size_t> cloned_nodes_;
   std::map<size_t, Duration> last_disk_fault_times_;
   TopologyOperator topology_operator_{cluster_, settings_};

@@ -1,5 +1,6 @@
 // Copies of a disk that were taken before the node had recorded a later event of its own history.
 
+#include "runtime/process.h"
 #include "simulation/fixtures/safety_fixture.h"
 
 namespace widecore::replication {
@@ -64,7 +65,7 @@ TEST_P(BootHistoryTest, CopyFromBeforeTheDetectionOfARollbackIsARollback) {
 }
 
 // The same input could come from a successor that is still running, so the process must stop.
-TEST_P(BootHistoryTest, CopyFromBeforeAnEmptyDiskStopsOnceIfItStartsAlone) {
+TEST_P(BootHistoryTest, CopyFromBeforeAnEmptyDiskRestartsOnceIfItStartsAlone) {
   const auto copy = copy_disk();
   SimulatedMachine& machine = *machines_[kRestored];
   machine.cut_power();
@@ -81,7 +82,7 @@ TEST_P(BootHistoryTest, CopyFromBeforeAnEmptyDiskStopsOnceIfItStartsAlone) {
   EXPECT_FALSE(read_partition(kRestored, 0, ConsistencyLevel::one));
   simulation_.heal_network();
   ASSERT_TRUE(simulation_.run_until([&] { return !machine.is_running(); }, 1min));
-  EXPECT_EQ(machine.get_exit_status(), EXIT_FAILURE);
+  EXPECT_EQ(machine.get_exit_status(), kReexecutionExitStatus);
 
   start_node(kRestored);
   ASSERT_NO_FATAL_FAILURE(wait_for_recovery(kRestored));

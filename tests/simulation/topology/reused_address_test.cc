@@ -68,6 +68,25 @@ TEST_F(ReusedAddressTest, ConfirmationStartsAllSurvivorsAtNewAddresses) {
   EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::all, 1), 0);
 }
 
+TEST_F(ReusedAddressTest, WaitReasonsDistinguishTwoMembersWithOneAddress) {
+  start_cluster({1, 1, 1, 1, 1});
+  const NodeId down_id = get_node_id(1);
+  const NodeId moved_id = get_node_id(2);
+  for (const size_t index : {1, 2}) stop_node(index);
+  simulation_.swap_addresses(*machines_[1], *machines_[2]);
+  start_node(2);
+  const auto get_address = [&](NodeId id) { return get_topology().nodes[id].address; };
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return get_address(moved_id) == get_address(down_id); }, 1min));
+  const convergence::RecoveryContext& context = first_cores_[0]->recovery->get_context();
+  for (const NodeId id : {down_id, moved_id}) {
+    EXPECT_THAT(context.format_node(id),
+                testing::HasSubstr(format_uuid(get_topology().nodes[id].host_id)));
+  }
+  EXPECT_EQ(context.format_node(get_node_id(3)),
+            format_socket_address(get_address(get_node_id(3))));
+}
+
 // The last claim of the empty node is for the address of node 1, and is newer than that node's.
 TEST_F(ReusedAddressTest, EmptyNodeCountsTheMemberAtItsFormerAddress) {
   start_cluster({1, 1, 1, 1, 1});

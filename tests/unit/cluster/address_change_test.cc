@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/membership/start_progress.h"
+#include "runtime/process.h"
 #include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
@@ -62,7 +62,7 @@ TEST_F(AddressChangeTest, DiskFromBeforeAMoveStartsAtItsOldAddress) {
   expect_known_addresses();
 }
 
-TEST_F(AddressChangeTest, KnownIssueDiskFromBeforeAMoveExitsOnceIfItStartsAlone) {
+TEST_F(AddressChangeTest, DiskFromBeforeAMoveRestartsItsProcessIfItStartsAlone) {
   const SimulatedDisk::Snapshot old_disk = node.machine->get_disk().take_snapshot();
   SimulatedMachine& spare = move_node(node);
   expect_known_addresses();
@@ -75,8 +75,7 @@ TEST_F(AddressChangeTest, KnownIssueDiskFromBeforeAMoveExitsOnceIfItStartsAlone)
   ASSERT_OK(cluster.wait_for_start(node));
   cluster.simulation.heal_network();
   cluster.simulation.run_for(10s);
-  const bool is_running = node.machine->is_running();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_running), "is_running");
+  EXPECT_EQ(node.machine->get_exit_status(), kReexecutionExitStatus);
   expect_known_addresses();
 }
 
