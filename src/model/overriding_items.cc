@@ -212,6 +212,49 @@ ByteBuffer select_overriding_tombstone(Bytes write, Timestamp min_timestamp, Byt
   return empty_partition;
 }
 
+ByteBuffer select_column_changes(Bytes write, Bytes items, const std::set<ColumnId>& column_ids) {
+  const auto select_cells = [&](CellCursor written_cells, Tombstone tombstone,
+                                CellCursor item_cells) {
+    std::set<ColumnId> row_column_ids;
+    for (Cell cell; item_cells.read_next(cell);) {
+      if (column_ids.contains(cell.column_id)) row_column_ids.insert(cell.column_id);
+    }
+    std::vector<Cell> cells;
+    for (Cell cell; written_cells.read_next(cell);) {
+      if (row_column_ids.contains(cell.column_id)) cells.push_back(cell);
+    }
+    if (!tombstone) return cells;
+    for (const ColumnId id : row_column_ids) {
+      cells.push_back({.column_id = id,
+                       .is_deleted = true,
+                       .liveness = {tombstone.timestamp, tombstone.deletion_time}});
+    }
+    return cells;
+  };
+  const PartitionView write_view = parse_partition(write);
+  const PartitionView item_view = parse_partition(items);
+  std::vector<Cell> cells =
+      select_cells(CellCursor(write_view.header.static_cells), write_view.header.tombstone,
+                   CellCursor(item_view.header.static_cells));
+  ByteBuffer output;
+  append_header(output, {}, cells);
+  EntryWriter writer(output);
+  EntryCursor written(write_view.entries);
+  for (EntryCursor entry(item_view.entries); entry.is_valid(); entry.advance()) {
+    if (!entry.is_row()) continue;
+    written.advance_past(get_row_prefix(entry.get_position()));
+    const bool is_written = written.is_valid() && written.get_position() == entry.get_position();
+    const Row written_row = is_written ? written.get_row() : Row();
+    const Tombstone tombstone =
+        std::max({write_view.header.tombstone, written_row.tombstone,
+                  written.is_valid() ? written.get_range_tombstone() : Tombstone()});
+    cells = select_cells(written_row.get_cells(), tombstone, entry.get_row().get_cells());
+    writer.append_row(entry.get_position(), {}, cells);
+  }
+  writer.finish();
+  return output;
+}
+
 ByteBuffer select_items_in_range(Bytes partition, TimestampRange timestamps) {
   const auto is_selected = [&](Timestamp timestamp) {
     return timestamp >= timestamps.min && timestamp <= timestamps.max;

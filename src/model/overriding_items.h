@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/result.h"
 #include "model/partition_format.h"
 
@@ -38,6 +40,10 @@ Result<ByteBuffer> select_overriding_items(Bytes write, TimestampRange timestamp
 // before the select_overriding_items() of all parts of the partition.
 ByteBuffer select_overriding_tombstone(Bytes write, Timestamp min_timestamp, Bytes stored,
                                        WallSeconds now);
+
+// Returns what `write` changes in those of the multi-cell columns `column_ids` in which a row of
+// `items` has a cell. A wider deletion becomes the tombstone of such a column.
+ByteBuffer select_column_changes(Bytes write, Bytes items, const std::set<ColumnId>& column_ids);
 
 // Returns the items of `partition` whose timestamps are in `timestamps`.
 ByteBuffer select_items_in_range(Bytes partition, TimestampRange timestamps);

@@ -1,4 +1,7 @@
 // Logged batches through an alias whose tables change before they are complete.
+#include <fmt/ranges.h>
+
+#include "client/result_set.h"
 #include "cql/execution/batch_log.h"
 #include "model/partition_writer.h"
 #include "replication/coordinator.h"
@@ -425,6 +428,47 @@ class LateBatchReplayTest : public FailedAliasBatchTest {
     expect_rows();
   }
 
+  // The deletion of each of `keys` removes one row, and the element 6 of the lists [6, 7] in
+  // `row_count` others. It outranks the load. Returns the results of count_lists() during the
+  // replay.
+  std::set<std::array<size_t, 3>> observe_lists(std::span<const size_t> keys, int row_count) {
+    const std::string padding(100_KiB, 'p');
+    const auto write_partition = [&](size_t key, std::string_view table, int old_timestamp,
+                                     int new_timestamp, std::string_view new_padding) {
+      const auto append_element = [&](int row, int element, int timestamp) {
+        execute_statements(
+            {fmt::format("UPDATE one.{} USING TIMESTAMP {} SET l = l + [{}], padding = '{}' WHERE "
+                         "k = {} AND c = {}",
+                         table, timestamp, element, new_padding, key, row)});
+      };
+      for (int row = -1; row < row_count; ++row) append_element(row, 6, old_timestamp);
+      for (int row = 0; row < row_count; ++row) append_element(row, 7, new_timestamp);
+    };
+    for (const size_t key : keys) write_partition(key, "wide", 3, 8, padding);
+    fail_batch();
+    add_table_without_replay("wide", "wide");
+    for (const size_t key : keys) write_partition(key, "wide2", 1, 2, "");
+    std::set<std::array<size_t, 3>> states;
+    observe_replay([&] {
+      for (const size_t key : keys) states.insert(count_lists(key));
+    });
+    return states;
+  }
+  // Returns the numbers of rows with the loaded list, with its final value, and in total.
+  std::array<size_t, 3> count_lists(size_t key) {
+    const auto result = client::ResultSet::decode(
+        execute_query(0, fmt::format("SELECT to_json(l) FROM one.wide2 WHERE k = {}", key))
+            .value());
+    std::array<size_t, 3> counts{0, 0, result.value().get_row_count()};
+    for (size_t index = 0; index < counts[2]; ++index) {
+      const Bytes list = result->get_row(index)[0].get_bytes();
+      EXPECT_THAT(list, testing::AnyOf("[6]", "[6, 7]", "[7]"));
+      counts[0] += list == "[6, 7]";
+      counts[1] += list == "[7]";
+    }
+    return counts;
+  }
+
   size_t key_ = 0;
 };
 
@@ -452,6 +496,24 @@ TEST_F(LateBatchReplayTest, CopiedTombstoneFollowsTheRowsThatOutliveIt) {
   });
   EXPECT_EQ(miss_count, 0);
   EXPECT_EQ(count_rows(0, "SELECT c FROM one.wide2"), kRowCount);
+}
+
+TEST_F(LateBatchReplayTest, CopyOfALargePartitionDoublesNoListElement) {
+  constexpr size_t kRowCount = 30;
+  EXPECT_THAT(observe_lists(std::array{key_}, kRowCount),
+              testing::IsSupersetOf({std::array<size_t, 3>{kRowCount, 0, kRowCount + 1},
+                                     std::array<size_t, 3>{0, kRowCount, kRowCount}}));
+}
+
+// The partitions together exceed the size that a record retains.
+TEST_F(LateBatchReplayTest, SmallPartitionsWithListsChangeAtomically) {
+  constexpr size_t kRowCount = 4;
+  const std::vector<size_t> keys{100, 101, 102, 103, 104, 105};
+  further_statements_ = fmt::format("DELETE FROM one.wide USING TIMESTAMP 5 WHERE k IN ({}); ",
+                                    fmt::join(keys, ", "));
+  EXPECT_THAT(observe_lists(keys, kRowCount),
+              testing::ElementsAre(std::array<size_t, 3>{0, kRowCount, kRowCount},
+                                   std::array<size_t, 3>{kRowCount, 0, kRowCount + 1}));
 }
 
 TEST_F(TwoDatacenterAliasTest, DeadReplicaOfAnotherBatchLogRefusesTheAdditionOfATable) {

@@ -9,6 +9,6 @@
 **Fix.** The tombstone and up to 1 MiB of items become part of the extended record, and so are atomic with the write. Further pages are written first, at `EACH_QUORUM`.
 The first version kept 8 MiB. Such a record filled the send queue of 4 MiB, and failed a concurrent read in the test.
 
-**Cost.** The extended record grows by up to 1 MiB. Beyond that, a list can show its loaded and its copied elements until the replay ends.
+**Cost.** The extended record grows by up to 1 MiB. Beyond that, a list showed its loaded and its copied elements until the replay ended, which a [later fix](large-replay-doubles-list.md) prevents.
 
 **Tests.** `LateBatchReplayTest.CopiedTombstoneFollowsTheRowsThatOutliveIt`.

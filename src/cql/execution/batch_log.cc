@@ -438,22 +438,31 @@ Result<BatchLog::Record> BatchLog::list_record_rows(const StoredBatch& batch,
   return Record(rows.begin(), rows.end());
 }
 
-// Neither an unavailable range nor another datacenter that is down delays the other parts. The
-// record then stays, and later passes repeat only what is missing.
-Task<Result<BatchLog::Record>> BatchLog::replay_mutations(const StoredBatch& batch,
-                                                          const RowKey& row, Cell cell) {
-  CO_ASSIGN_OR_RETURN(Record record, list_record_rows(batch, row));
-  // The coordinator may have stored only the first row, which a DROP KEYSPACE would remove. So no
-  // part is applied before each log has the record: the snapshots of that keyspace would keep it.
+// The coordinator may have stored only the first row, which a DROP KEYSPACE would remove. So no
+// part is applied before each log has the record: the snapshots of that keyspace would keep it.
+Task<Result<>> BatchLog::copy_to_other_rows(const StoredBatch& batch, const RowKey& row,
+                                            const Record& record, Cell cell,
+                                            ReplayProgress& progress) {
   Result<> status;
-  bool has_all_rows = true;
+  progress = ReplayProgress::quorum;
   for (const RowKey& other_row : record) {
     if (other_row.table_id == row.table_id) continue;
     ReplayProgress copy_progress = ReplayProgress::none;
     const Result<> outcome = co_await copy_record(batch, row, other_row, cell, copy_progress);
     if (!outcome) status = outcome;
-    has_all_rows &= copy_progress != ReplayProgress::none;
+    progress = std::min(progress, copy_progress);
   }
+  co_return status;
+}
+
+// Neither an unavailable range nor another datacenter that is down delays the other parts. The
+// record then stays, and later passes repeat only what is missing.
+Task<Result<BatchLog::Record>> BatchLog::replay_mutations(const StoredBatch& batch,
+                                                          const RowKey& row, Cell cell) {
+  CO_ASSIGN_OR_RETURN(Record record, list_record_rows(batch, row));
+  ReplayProgress copy_progress = ReplayProgress::none;
+  Result<> status = co_await copy_to_other_rows(batch, row, record, cell, copy_progress);
+  const bool has_all_rows = copy_progress != ReplayProgress::none;
   std::vector<ReplayProgress> progress;
   if (auto entry = unfinished_replays_.extract({row.position, row.timestamp})) {
     progress = std::move(entry.mapped());
@@ -589,6 +598,11 @@ Task<Result<>> BatchLog::replay_alias_batch(RowKey row, Cell cell, StoredBatch b
     // A batch that was completed before the table was added is in the input of its load.
     CO_ASSIGN_OR_RETURN(const bool has_record, co_await check_record_exists(extended_row));
     if (!has_record) co_return Result<>();
+    // The extension may apply a part.
+    CO_ASSIGN_OR_RETURN(const Record record, list_record_rows(batch, row));
+    ReplayProgress copy_progress = ReplayProgress::none;
+    const Result<> copied = co_await copy_to_other_rows(batch, row, record, cell, copy_progress);
+    if (copy_progress == ReplayProgress::none) co_return copied;
     LateWriteReplay late_writes(coordinator_, write_timeout_, purge_margin_,
                                 co_await cluster_.get_clock_gate().wait_for_verified_time(),
                                 batch.creation_time);

@@ -164,6 +164,9 @@ class BatchLog {
   // Returns `row` and its counterparts in the logs of the other keyspaces of `batch`, in the order
   // of store_batch(). Errors: not_ready: this node does not know such a log yet.
   Result<Record> list_record_rows(const StoredBatch& batch, const RowKey& row) const;
+  // Copies `row` to the other rows of `record`. `progress` becomes the least of the copies.
+  Task<Result<>> copy_to_other_rows(const StoredBatch& batch, const RowKey& row,
+                                    const Record& record, Cell cell, ReplayProgress& progress);
   // Succeeds once a quorum has each mutation. Returns the rows that may have the record `cell`.
   Task<Result<Record>> replay_mutations(const StoredBatch& batch, const RowKey& row, Cell cell);
 

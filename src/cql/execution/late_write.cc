@@ -4,7 +4,7 @@
 
 #include "cluster/cluster_service.h"
 #include "model/merge.h"
-#include "model/overriding_items.h"
+#include "model/partition_transform.h"
 #include "replication/coordinator.h"
 #include "runtime/synchronization.h"
 #include "storage/data_item.h"
@@ -33,7 +33,8 @@ class OverridingItemCursor {
   bool has_more_pages() const { return has_more_pages_; }
   Task<Result<ByteBuffer>> read_page(replication::Coordinator& coordinator,
                                      replication::RequestOptions options);
-  // Call after the last page. See select_overriding_tombstone().
+  // Call after a page. See select_overriding_tombstone().
+  Bytes get_tombstone() const { return tombstone_; }
   ByteBuffer take_tombstone() { return std::move(tombstone_); }
 
  private:
@@ -82,6 +83,42 @@ std::vector<TimestampRange> list_statement_timestamps(Bytes partition) {
     ranges.back().max = timestamp;
   }
   return ranges;
+}
+
+// Returns the ids of the non-frozen lists of `table` of which `items` has an element.
+std::set<ColumnId> list_copied_lists(const TableSchema& table, Bytes items) {
+  std::set<ColumnId> column_ids;
+  storage::visit_items(parse_partition(items), [&](const storage::DataItem& item) {
+    if (item.column_id && !item.is_tombstone) column_ids.insert(*item.column_id);
+  });
+  std::set<ColumnId> list_ids;
+  for (const ColumnSchema& column : table.columns) {
+    if (column.type.kind == TypeKind::list && column.type.is_multi_cell() &&
+        column_ids.contains(column.id)) {
+      list_ids.insert(column.id);
+    }
+  }
+  return list_ids;
+}
+
+ByteBuffer merge_parts(Bytes partition, std::span<const ByteBuffer> parts) {
+  std::vector<Bytes> versions{partition};
+  versions.insert(versions.end(), parts.begin(), parts.end());
+  ByteBuffer merged;
+  merge_partitions(versions, merged);
+  return merged;
+}
+
+// Prepares the items of a stored batch for a write that is created at `times.now`.
+ByteBuffer renew_items(Bytes partition, CopyTimes times) {
+  return transform_partition(
+      parse_partition(partition),
+      {[&](Cell& cell) {
+         renew_cell(cell, times.now, times.min_expiry);
+         return true;
+       },
+       [&](Tombstone tombstone) { return renew_tombstone(tombstone, times.now); },
+       [&](Liveness marker) { return raise_expiry(marker, times.min_expiry); }});
 }
 
 class OverridingItemReader {
@@ -194,51 +231,76 @@ Task<Result<std::vector<TableMutation>>> read_overriding_items(ExecutionServices
 Task<Result<ByteBuffer>> LateWriteReplay::complete_write(TableMutation write,
                                                          const TableSchema& target) {
   const Bytes partition = write.mutation.partition;
-  std::vector<ByteBuffer> parts;
+  PendingItems pending;
   for (const TimestampRange timestamps : list_statement_timestamps(partition)) {
     if (timestamps.min > target.max_missed_timestamp) break;
     const ByteBuffer statement = select_items_in_range(partition, timestamps);
     write.mutation.partition = statement;
-    CO_RETURN_IF_ERROR(co_await copy_overriding_items(write, target, parts));
+    CO_RETURN_IF_ERROR(co_await copy_overriding_items(write, target, pending));
   }
-  if (parts.empty()) co_return convert_column_ids(*write.table, target, partition).partition;
-  std::vector<Bytes> versions{partition};
-  versions.insert(versions.end(), parts.begin(), parts.end());
-  ByteBuffer merged;
-  merge_partitions(versions, merged);
-  co_return convert_column_ids(*write.table, target, merged).partition;
+  write.mutation.partition = partition;
+  if (pending.tombstones.empty()) {
+    co_return convert_column_ids(*write.table, target, partition).partition;
+  }
+  ByteBuffer changes = merge_parts(partition, pending.tombstones);
+  if (retained_bytes_ + pending.page_bytes <= kMaxRetainedBytes) {
+    retained_bytes_ += pending.page_bytes;
+    changes = merge_parts(changes, pending.pages);
+  } else {
+    ByteBuffer items = merge_parts({}, pending.pages);
+    // No item remains, so the whole write can take effect at once.
+    if (!list_copied_lists(*write.table, items).empty()) {
+      items = merge_parts(renew_items(changes, get_copy_times()), {&items, 1});
+    }
+    CO_RETURN_IF_ERROR(co_await store_items(write, target, items));
+  }
+  co_return convert_column_ids(*write.table, target, changes).partition;
 }
 
 Task<Result<>> LateWriteReplay::copy_overriding_items(const TableMutation& statement,
                                                       const TableSchema& target,
-                                                      std::vector<ByteBuffer>& parts) {
+                                                      PendingItems& pending) {
   CO_RETURN_IF_ERROR(time_);
-  const CopyTimes times =
-      make_copy_times(std::max(time_->get_seconds(), creation_time_), purge_margin_);
+  const CopyTimes times = get_copy_times();
   CO_RETURN_IF_ERROR(co_await coordinator_.wait_for_table_release(target.table_id, get_deadline()));
-  PartitionKey key = statement.mutation.key;
-  key.table_id = target.table_id;
-  OverridingItemCursor cursor(statement, storage::find_min_timestamp(statement.mutation.partition),
-                              times);
+  const Bytes partition = statement.mutation.partition;
+  OverridingItemCursor cursor(statement, storage::find_min_timestamp(partition), times);
   while (cursor.has_more_pages()) {
     CO_ASSIGN_OR_RETURN(ByteBuffer items,
                         co_await cursor.read_page(coordinator_, {.deadline = get_deadline()}));
     if (parse_partition(items).is_empty()) continue;
-    if (retained_bytes_ + items.size() <= kMaxRetainedBytes) {
-      retained_bytes_ += items.size();
-      parts.push_back(std::move(items));
+    if (pending.page_bytes + items.size() <= kMaxRetainedBytes) {
+      pending.page_bytes += items.size();
+      pending.pages.push_back(std::move(items));
       continue;
     }
-    // Every quorum must have these items before it has the tombstone or the statement.
-    const ByteBuffer partition = convert_column_ids(*statement.table, target, items).partition;
-    CO_RETURN_IF_ERROR(co_await coordinator_.write(*statement.replica_map, {key, partition},
-                                                   {.consistency = ConsistencyLevel::each_quorum,
-                                                    .deadline = get_deadline(),
-                                                    .creation_time = times.now,
-                                                    .is_replay = true}));
+    if (const auto list_ids = list_copied_lists(*statement.table, items); !list_ids.empty()) {
+      const ByteBuffer tombstone(cursor.get_tombstone());
+      const ByteBuffer changes =
+          select_column_changes(merge_parts(partition, {&tombstone, 1}), items, list_ids);
+      items = merge_parts(renew_items(changes, times), {&items, 1});
+    }
+    CO_RETURN_IF_ERROR(co_await store_items(statement, target, items));
   }
-  parts.push_back(cursor.take_tombstone());
+  pending.tombstones.push_back(cursor.take_tombstone());
   co_return Result<>();
+}
+
+// Every quorum must have these items before it has the tombstone or the statement.
+Task<Result<>> LateWriteReplay::store_items(const TableMutation& write, const TableSchema& target,
+                                            Bytes items) {
+  PartitionKey key = write.mutation.key;
+  key.table_id = target.table_id;
+  const ByteBuffer partition = convert_column_ids(*write.table, target, items).partition;
+  co_return co_await coordinator_.write(*write.replica_map, {key, partition},
+                                        {.consistency = ConsistencyLevel::each_quorum,
+                                         .deadline = get_deadline(),
+                                         .creation_time = get_copy_times().now,
+                                         .is_replay = true});
+}
+
+CopyTimes LateWriteReplay::get_copy_times() const {
+  return make_copy_times(std::max(time_->get_seconds(), creation_time_), purge_margin_);
 }
 
 }  // namespace widecore::cql

@@ -3,6 +3,7 @@
 #include "cluster/clock/verified_time.h"
 #include "cql/execution/execution_services.h"
 #include "model/alias.h"
+#include "model/overriding_items.h"
 
 // A write through an alias is *late* if its timestamp is at most the max_missed_timestamp of one of
 // its tables. That table then also gets the items that override the write in a table which has
@@ -39,7 +40,9 @@ class LateWriteReplay {
         creation_time_(creation_time) {}
 
   // Returns the partition of `write` for `target`, merged with the items that override its late
-  // statements in its own table. Items beyond kMaxRetainedBytes are stored in `target` instead.
+  // statements in its own table. Items beyond kMaxRetainedBytes are stored in `target` instead. A
+  // list there would then have both its loaded and its copied elements, so such items come with the
+  // changes of `write` that remove the former. Each row of the batch's record must be stored.
   // Errors: those of `time`, if a statement is late. Those of Coordinator::read() and write(), and
   // of select_overriding_items().
   Task<Result<ByteBuffer>> complete_write(TableMutation write, const TableSchema& target);
@@ -49,9 +52,21 @@ class LateWriteReplay {
   // record would fill the send queues that lookups share.
   static constexpr size_t kMaxRetainedBytes = 1_MiB;
 
-  // Appends the items that override `statement` to `parts`, or stores them.
+  // The overriding items of one write that are not stored yet.
+  struct PendingItems {
+    std::vector<ByteBuffer> pages;
+    size_t page_bytes = 0;  // At most kMaxRetainedBytes.
+    // They delete loaded rows, so they must not precede any page.
+    std::vector<ByteBuffer> tombstones;
+  };
+
+  // Adds the items that override `statement` to `pending`, or stores them.
   Task<Result<>> copy_overriding_items(const TableMutation& statement, const TableSchema& target,
-                                       std::vector<ByteBuffer>& parts);
+                                       PendingItems& pending);
+  // Stores `items`, which have the column ids of `write`, in its partition of `target`.
+  Task<Result<>> store_items(const TableMutation& write, const TableSchema& target, Bytes items);
+  // Requires `time_`.
+  CopyTimes get_copy_times() const;
   MonotonicTime get_deadline() const { return get_monotonic_time() + timeout_; }
 
   replication::Coordinator& coordinator_;

@@ -86,6 +86,35 @@ TEST(OverridingItemsTest, LateWritesHaveTheSameEffectOnABackdatedCopy) {
   }
 }
 
+TEST(OverridingItemsTest, ItemsWithTheChangesOfTheirColumnsGiveThoseTheirFinalValues) {
+  std::set<ColumnId> column_ids;
+  for (ColumnId id = 0; id < 16; ++id) column_ids.insert(id);
+  for (uint64_t seed = 1; seed <= 1000; ++seed) {
+    WorkloadGenerator generator(seed);
+    const ByteBuffer stored = encode_changes(generator.draw_changes(20, 3));
+    std::vector<Change> changes = generator.draw_changes(2, 3);
+    if (seed % 5 == 0) changes[0].kind = Change::Kind::partition_deletion;
+    const ByteBuffer write = encode_changes(changes);
+    const TimestampRange timestamps{find_min_timestamp(write), find_max_timestamp(write)};
+    ReadResult result;
+    select_from_partition({.slice = {encode_written_ranges(write)}, .now = kNow}, stored, result);
+    const ByteBuffer items =
+        select_overriding_items(write, timestamps, result.partition, {kNow, kNow}).value();
+    const ByteBuffer final_write = merge_two(
+        write, select_overriding_tombstone(write, timestamps.min, result.partition, kNow));
+    const ByteBuffer column_changes = select_column_changes(final_write, items, column_ids);
+    ASSERT_TRUE(validate_partition(column_changes));
+
+    const ByteBuffer copy = merge_two(backdate_live_items(stored), items);
+    const ByteBuffer early_state = merge_two(copy, column_changes);
+    const ByteBuffer final_state = merge_two(copy, final_write);
+    ASSERT_EQ(backdate_live_items(select_column_changes(early_state, items, column_ids)).view(),
+              backdate_live_items(select_column_changes(final_state, items, column_ids)).view())
+        << "seed " << seed;
+    ASSERT_EQ(merge_two(early_state, final_write).view(), final_state.view()) << "seed " << seed;
+  }
+}
+
 TEST(OverridingItemsTest, RefusesARowWhoseColumnsTheReadHasOmitted) {
   const auto encode_cell = [](Timestamp timestamp, ColumnId column_id = 0) {
     return encode_changes({{.position = make_row_position(0, 0),
