@@ -387,6 +387,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A few expired values or dropped columns stayed in SSTables for ever](purging/few-expired-values-stay.md)
 - [The floor rose after `max_write_age_seconds` was raised](purging/floor-of-earlier-write-age.md)
 - [Copies of a new keyspace's rows were refused](purging/new-keyspace-purge-epoch.md)
+- [A joining node refused old timestamps](purging/new-node-refuses-old-timestamps.md)
 - [Expired cells made tables with timestamps in other units refuse correct writes](purging/floor-refuses-other-units.md)
 - [An older write became visible after a newer cell had expired and been purged](purging/older-write-beats-purged-expired-cell.md)
 - [An upgrade of all nodes of 0.1.0 at once delays purging](purging/simultaneous-upgrade-delays-purging.md)

@@ -354,6 +354,8 @@ Task<Result<>> ClusterController::acquire_membership(const NodeInfo& local_node,
                          .has_unfenced_predecessor = member->address != local_node.address,
                          .claim_version = kPendingClaimVersion};
       CO_RETURN_IF_ERROR(co_await storage_.save_identity(stored.identity));
+    } else if (member->state == MemberState::joining && !options_.has_stored_data) {
+      start_progress_.record_first_admission();
     }
   }
   if (stored.metadata->epoch != kFirstEpoch) {

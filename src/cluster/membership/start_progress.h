@@ -38,6 +38,11 @@ class StartProgress {
   // Whether the operator has asserted that no earlier process of this node runs.
   bool is_predecessor_stopped() const { return is_takeover_forced_ || is_disk_confirmed_; }
 
+  // Records that this process has been admitted as a new node. No earlier process of the node has
+  // then had later metadata.
+  void record_first_admission() { is_first_process_ = true; }
+  bool is_first_process() const { return is_first_process_; }
+
  private:
   enum class WaitKind : uint8_t { other, takeover, founding };
 
@@ -47,6 +52,7 @@ class StartProgress {
   bool is_founding_permitted_ = false;
   bool is_takeover_forced_ = false;
   bool is_disk_confirmed_ = false;
+  bool is_first_process_ = false;
 };
 
 }  // namespace widecore::cluster

@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
 #include "cluster/fan_out.h"
+#include "cluster/membership/start_progress.h"
 #include "convergence/purge/floor_candidates.h"
 #include "convergence/purge/purge_service.h"
 #include "model/alias.h"
@@ -109,8 +110,11 @@ WallSeconds find_purged_horizon(const PurgeState& state, const TableSchema& tabl
 }  // namespace
 
 Task<> FloorService::start_service() {
-  co_await run_on_all_cores([this] { cores_[get_core_id()].gate->set_may_lack_floors(true); });
-  spawn(SchedulingClass::system, confirm_loaded_floors());
+  // A new node has the floors of its admission, and no round confirms later ones without it.
+  if (!cores_[0].cluster->get_start_progress().is_first_process()) {
+    co_await run_on_all_cores([this] { cores_[get_core_id()].gate->set_may_lack_floors(true); });
+    spawn(SchedulingClass::system, confirm_loaded_floors());
+  }
   rpc_.register_call_handler<NeededFloorsRequest>(
       [this](rpc::Endpoint /*source*/, NeededFloorsRequest request) {
         return collect_needed_floors(std::move(request));
