@@ -576,6 +576,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A cut-off datacenter stopped serving when its link returned](topology/partitioned-datacenter-is-suspended.md)
 - [A rack fault during a join failed QUORUM writes](topology/rack-fault-during-join.md)
 - [Replicas and the query disagreed on which rows are live](topology/residual-rows.md)
+- [Topology changes took minutes on a slow network](topology/round-trips-for-each-span.md)
 - [A topology change turned a lost range into missing rows](topology/topology-change-hides-loss.md)
 - [A write that spanned the admission of a node timed out](topology/write-times-out-during-join.md)
 - [Planned restarts waited for ever with few replicas](topology/restart-waits-for-ever.md)

@@ -15,7 +15,8 @@ enum class ErrorPolicy : uint8_t { proceed, stop };
 // Awaits `copy(item)`, a Task<Result<>>, for every item. Returns the last error.
 template <typename Item, typename Copy>
 Task<Result<>> run_concurrently(std::span<const Item> items, Copy copy,
-                                ErrorPolicy policy = ErrorPolicy::proceed) {
+                                ErrorPolicy policy = ErrorPolicy::proceed,
+                                size_t worker_count = kConcurrentCopyCount) {
   Result<> outcome;
   size_t next_index = 0;
   const auto run_worker = [&]() -> Task<> {
@@ -25,7 +26,7 @@ Task<Result<>> run_concurrently(std::span<const Item> items, Copy copy,
     }
   };
   WaitGroup workers;
-  for (size_t count = 0; count < kConcurrentCopyCount; ++count) workers.spawn(run_worker());
+  for (size_t count = 0; count < worker_count; ++count) workers.spawn(run_worker());
   co_await workers.wait();
   co_return outcome;
 }

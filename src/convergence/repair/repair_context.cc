@@ -40,8 +40,9 @@ Task<Result<CompareResponse>> serve_compare(RepairContext& context, CompareReque
   CO_ASSIGN_OR_RETURN(DataChunk chunk, co_await context.load_source_chunk(selection));
   CompareResponse response{.supports_partition_copies = true};
   if (chunk.cut || !request.hash_sum) {
-    response.data = std::move(chunk.partitions);
     response.cut = std::move(chunk.cut);
+    if (request.omits_data) co_return response;
+    response.data = std::move(chunk.partitions);
     response.large_partitions = std::move(chunk.large_partitions);
     co_return response;
   }

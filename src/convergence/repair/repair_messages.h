@@ -47,7 +47,9 @@ struct CompareRequest {
   ChunkSelection selection;
   // Of the initiator's fragments. If absent, the peer sends its data.
   std::optional<uint64_t> hash_sum;
-  WIDECORE_FIELDS(selection, hash_sum)
+  // If set, a peer whose chunk is cut returns only `cut`. Release 0.4.0 ignores it.
+  bool omits_data = false;
+  WIDECORE_FIELDS(selection, hash_sum, omits_data)
 };
 
 struct FetchResponse {

@@ -43,7 +43,8 @@ std::vector<NodeId> select_peers(std::span<const NodeId> replicas, NodeId local_
 
 Task<Result<RepairSummary>> synchronize_table(RepairContext& context, PartitionCopier& copier,
                                               const cluster::ClusterMetadata& metadata,
-                                              std::span<const NodeId> peers, SliceJob job) {
+                                              std::span<const NodeId> peers, SliceJob job,
+                                              bool is_probe) {
   RepairSummary summary;
   for (const StripeSlice& slice : list_local_slices(metadata, peers)) {
     if (job.span.first == job.span.last && !slice.contains_token(job.span.first)) continue;
@@ -55,7 +56,9 @@ Task<Result<RepairSummary>> synchronize_table(RepairContext& context, PartitionC
           {peer, node.get_endpoint(get_core_at_offset(slice.first_offset, node.core_count))});
     }
     SliceSynchronizer synchronizer(context, copier, job);
-    CO_ASSIGN_OR_RETURN(const RepairSummary part, co_await synchronizer.synchronize_slice());
+    CO_ASSIGN_OR_RETURN(
+        const RepairSummary part,
+        co_await (is_probe ? synchronizer.probe_slice() : synchronizer.synchronize_slice()));
     summary.merge_from(part);
   }
   co_return summary;
@@ -101,6 +104,14 @@ Task<Result<RepairSummary>> RepairService::check_inclusion_in_peer(NodeId peer, 
                       synchronize_scope(RepairMode::inclusion, std::move(scope), peer));
 }
 
+Task<Result<bool>> RepairService::probe_equality(RepairMode mode, NodeId peer, RepairScope scope) {
+  CO_ASSIGN_OR_RETURN(
+      const RepairSummary summary,
+      co_await run_in_class(SchedulingClass::catch_up,
+                            synchronize_scope(mode, std::move(scope), peer, /*is_probe=*/true)));
+  co_return summary.difference_count == 0;
+}
+
 Task<Result<>> RepairService::upload_part(NodeId node, UploadPartRequest request,
                                           MonotonicTime deadline) {
   CO_ASSIGN_OR_RETURN(const rpc::Endpoint endpoint,
@@ -120,7 +131,8 @@ Task<Result<>> RepairService::synchronize_partition(const replication::OwnedPart
 }
 
 Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, RepairScope scope,
-                                                             std::optional<NodeId> only_peer) {
+                                                             std::optional<NodeId> only_peer,
+                                                             bool is_probe) {
   const std::shared_ptr<const cluster::ClusterMetadata> metadata = cluster_.get_metadata();
   if (!metadata || metadata->get_epoch() < scope.min_epoch) {
     co_return make_error(ErrorCode::not_ready, "repair needs the metadata of epoch {}",
@@ -169,8 +181,9 @@ Task<Result<RepairSummary>> RepairService::synchronize_scope(RepairMode mode, Re
             .has_all_replicas = peers.size() + 1 == replicas.size(),
             .max_bytes_per_second = scope.max_bytes_per_second,
             .backlog = scope.backlog};
-        CO_ASSIGN_OR_RETURN(const RepairSummary part,
-                            co_await synchronize_table(*context_, *copier_, *metadata, peers, job));
+        CO_ASSIGN_OR_RETURN(
+            const RepairSummary part,
+            co_await synchronize_table(*context_, *copier_, *metadata, peers, job, is_probe));
         summary.merge_from(part);
       }
     }

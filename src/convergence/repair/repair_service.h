@@ -57,6 +57,10 @@ class RepairService {
   // The result has differences if this core holds data that `peer` neither has nor supersedes. Both
   // may be recovering, as in a pull.
   Task<Result<RepairSummary>> check_inclusion_in_peer(NodeId peer, RepairScope scope);
+  // Returns true if `scope` has little data, and an operation of `mode` with `peer` would change
+  // nothing. It transfers only hashes, so many calls may run at once. Release 0.4.0 answers with
+  // data instead.
+  Task<Result<bool>> probe_equality(RepairMode mode, NodeId peer, RepairScope scope);
 
   // Call these two on the core that owns the key.
   // Stages one part of a partition on the current replica `node`, which installs all parts
@@ -68,7 +72,8 @@ class RepairService {
 
  private:
   Task<Result<RepairSummary>> synchronize_scope(RepairMode mode, RepairScope scope,
-                                                std::optional<NodeId> only_peer);
+                                                std::optional<NodeId> only_peer,
+                                                bool is_probe = false);
 
   cluster::ClusterService& cluster_;
   const std::unique_ptr<RepairContext> context_;

@@ -1,5 +1,6 @@
 #include "convergence/repair/slice_synchronizer.h"
 
+#include "base/assert.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_messages.h"
 #include "model/merge.h"
@@ -9,6 +10,8 @@ namespace widecore::convergence {
 namespace {
 
 constexpr Duration kInFlightWriteDelay = 100ms;
+// What a probe reads is read again if the slice is larger.
+constexpr uint32_t kProbeByteLimit = 32_KiB;
 
 // `data` must be ascending.
 std::span<const ChunkPartition> find_partition(const ChunkData& data, const ChunkPartition& key) {
@@ -76,6 +79,27 @@ Task<Result<RepairSummary>> SliceSynchronizer::synchronize_slice() {
   }
   context_.differences.increment(summary_.difference_count);
   co_return std::move(summary_);
+}
+
+Task<Result<RepairSummary>> SliceSynchronizer::probe_slice() {
+  WIDECORE_ASSERT(job_.peers.size() == 1, "peer_count={}", job_.peers.size());
+  CompareRequest request{.selection = {bounds_, 2 * kProbeByteLimit, get_random()(),
+                                       job_.mode == RepairMode::pull, job_.backlog},
+                         .omits_data = true};
+  {
+    const Semaphore::Permit permit = co_await context_.initiated_steps.acquire();
+    CO_ASSIGN_OR_RETURN(DataChunk chunk,
+                        co_await context_.load_local_chunk(job_.mode, bounds_, kProbeByteLimit));
+    if (chunk.cut) co_return RepairSummary{.difference_count = 1};
+    const FragmentSet local =
+        co_await FragmentSet::build(std::move(chunk.partitions), request.selection.seed);
+    request.hash_sum = local.compute_bucket_sums(1)[0];
+  }
+  CO_ASSIGN_OR_RETURN(
+      const CompareResponse response,
+      co_await context_.rpc.call(job_.peers.front().endpoint, request, context_.get_deadline()));
+  const bool may_differ = response.cut || response.data || !response.bucket_sums.empty();
+  co_return RepairSummary{.difference_count = may_differ ? 1U : 0U};
 }
 
 Task<Result<size_t>> SliceSynchronizer::run_step() {

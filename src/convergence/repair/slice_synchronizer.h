@@ -30,6 +30,10 @@ class SliceSynchronizer {
 
   // Errors: see RepairService.
   Task<Result<RepairSummary>> synchronize_slice();
+  // Writes nothing. The result has no differences only if the slice is small, and
+  // synchronize_slice() would find none with the job's one peer. It holds no data while it waits
+  // for that peer.
+  Task<Result<RepairSummary>> probe_slice();
 
  private:
   struct Step {

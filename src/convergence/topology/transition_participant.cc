@@ -21,6 +21,9 @@ constexpr Duration kMinPollDelay = 1ms;
 // Reads that were planned with the old placement have expired after this time.
 constexpr Duration kReleasedRangeGuardTime = 10min;
 constexpr Duration kMissedCleanupRetryDelay = 5s;
+constexpr size_t kConcurrentProbeCount = 64;
+// An earlier peer answers a probe of a large span with data, whose total nothing would bound.
+constexpr uint16_t kProbeProtocolVersion = 8;
 
 bool has_stable_ranges(const cluster::ClusterMetadata& metadata) {
   const cluster::Topology& topology = metadata.get_topology();
@@ -103,16 +106,40 @@ Result<> check_moving_spans_are_complete(const RecoveryContext& context,
                     describe_broken_links(context));
 }
 
+// Removes the `parts` in which an operation of `mode` with `peer` would change nothing, as far as
+// they are small. Otherwise each would occupy one of a core's few repair steps for a round trip.
+Task<> remove_equal_spans(const RecoveryCore& core, RepairMode mode, NodeId peer,
+                          std::vector<const ReplicatedSpan*>& parts) {
+  const Schema& schema = core.cluster->get_metadata()->get_schema();
+  if (get_min_protocol_version(schema) < kProbeProtocolVersion) co_return;
+  std::set<const ReplicatedSpan*> equal_parts;
+  const auto probe_span = [&](const ReplicatedSpan* part) -> Task<Result<>> {
+    CO_ASSIGN_OR_RETURN(const bool is_equal, co_await core.repair->probe_equality(
+                                                 mode, peer, {part->span, {part->table_id}}));
+    if (is_equal) equal_parts.insert(part);
+    co_return Result<>();
+  };
+  // The operation itself retries or reports an error.
+  std::ignore = co_await run_concurrently(std::span(std::as_const(parts)), probe_span,
+                                          ErrorPolicy::stop, kConcurrentProbeCount);
+  std::erase_if(parts, [&](const ReplicatedSpan* part) { return equal_parts.contains(part); });
+}
+
 // Copies the calling core's rows of those `parts` that `source` replicates.
 Task<Result<>> pull_spans(const RecoveryCore& core, std::span<const ReplicatedSpan> parts,
                           NodeId source) {
-  const auto pull_span = [&core, source](const ReplicatedSpan& part) -> Task<Result<>> {
-    if (std::ranges::count(part.other_replicas, source) == 0) co_return Result<>();
+  std::vector<const ReplicatedSpan*> shared_parts;
+  for (const ReplicatedSpan& part : parts) {
+    if (std::ranges::count(part.other_replicas, source) != 0) shared_parts.push_back(&part);
+  }
+  co_await remove_equal_spans(core, RepairMode::pull_complete, source, shared_parts);
+  const auto pull_span = [&core, source](const ReplicatedSpan* part) -> Task<Result<>> {
     CO_RETURN_IF_ERROR(
-        co_await core.repair->pull_from_complete_peer(source, {part.span, {part.table_id}}));
+        co_await core.repair->pull_from_complete_peer(source, {part->span, {part->table_id}}));
     co_return Result<>();
   };
-  return run_concurrently(parts, pull_span, ErrorPolicy::stop);
+  co_return co_await run_concurrently(std::span(std::as_const(shared_parts)), pull_span,
+                                      ErrorPolicy::stop);
 }
 
 // Whether only a repair gives the new replica `peer` what it needs of `part` from a core whose log
@@ -142,12 +169,18 @@ Task<Result<>> repair_moving_spans(const RecoveryCore& core, const cluster::Topo
   }
   // Unlike a copied range, a copied partition may be newer than this transition.
   if (catch_up.has_marked_partitions(peer)) state = DeliveryState::dropped_writes;
-  const auto repair_span = [&](const ReplicatedSpan& part) -> Task<Result<>> {
-    if (!needs_handover_repair(topology, part, peer, state)) co_return Result<>();
-    CO_RETURN_IF_ERROR(co_await core.repair->repair_with_peer(peer, {part.span, {part.table_id}}));
+  std::vector<const ReplicatedSpan*> repaired_parts;
+  for (const ReplicatedSpan& part : parts) {
+    if (needs_handover_repair(topology, part, peer, state)) repaired_parts.push_back(&part);
+  }
+  co_await remove_equal_spans(core, RepairMode::repair, peer, repaired_parts);
+  const auto repair_span = [&](const ReplicatedSpan* part) -> Task<Result<>> {
+    CO_RETURN_IF_ERROR(
+        co_await core.repair->repair_with_peer(peer, {part->span, {part->table_id}}));
     co_return Result<>();
   };
-  co_return co_await run_concurrently(parts, repair_span, ErrorPolicy::stop);
+  co_return co_await run_concurrently(std::span(std::as_const(repaired_parts)), repair_span,
+                                      ErrorPolicy::stop);
 }
 
 // The nodes that share a range with the local node, if either of them is new to that range.

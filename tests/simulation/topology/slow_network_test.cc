@@ -2,7 +2,7 @@
 
 #include "simulation/fixtures/safety_fixture.h"
 
-// Known issues: a topology change needs round trips for each range, table and peer.
+// A topology change must not need successive round trips for each range, table and peer.
 namespace widecore::replication {
 namespace {
 
@@ -17,24 +17,35 @@ class SlowNetworkTest : public SafetyFixture {
     write_all_keys(1);
   }
 
-  void expect_slow_reduction_of_factor(const NetworkOptions& network) {
+  void expect_fast_reduction_of_factor(const NetworkOptions& network) {
     simulation_.set_network_options(network);
     ASSERT_OK(alter_replication({.replication_factor = 2}));
     const bool has_ended =
         simulation_.run_until([this] { return !get_topology().transition; }, 30s);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
+    EXPECT_TRUE(has_ended) << describe_transition();
     simulation_.set_network_options({});
     wait_for_transition();
     EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::all, 1), 0);
   }
 };
 
-TEST_F(SlowNetworkTest, KnownIssueDelayedMessagesProlongATopologyChange) {
-  expect_slow_reduction_of_factor({.spike_probability = 0.2, .max_spike = 50ms});
+TEST_F(SlowNetworkTest, DelayedMessagesDoNotProlongAReductionOfTheFactor) {
+  expect_fast_reduction_of_factor({.spike_probability = 0.2, .max_spike = 50ms});
 }
 
-TEST_F(SlowNetworkTest, KnownIssueSlowLinksProlongATopologyChange) {
-  expect_slow_reduction_of_factor({.min_latency = 40ms, .max_latency = 50ms});
+TEST_F(SlowNetworkTest, SlowLinksDoNotProlongAReductionOfTheFactor) {
+  expect_fast_reduction_of_factor({.min_latency = 40ms, .max_latency = 50ms});
+}
+
+// A hash cannot replace a copy, which takes two round trips for each range and table.
+TEST_F(SlowNetworkTest, KnownIssueDelayedMessagesProlongAJoin) {
+  simulation_.set_network_options({.spike_probability = 0.2, .max_spike = 50ms});
+  add_node();
+  ASSERT_TRUE(simulation_.run_until([this] { return get_topology().transition.has_value(); }, 30s));
+  const bool has_ended = simulation_.run_until([this] { return !get_topology().transition; }, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_ended), "has_ended");
+  simulation_.set_network_options({});
+  wait_for_transition();
 }
 
 }  // namespace
