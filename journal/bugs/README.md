@@ -132,7 +132,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A key with an omitted field was a second partition](clients/omitted-key-field.md)
 - [A cut-off node made the others refuse a Node.js client's writes](clients/outdated-marker-types.md)
 - [The C++ client counted the application's computation against a timeout](clients/premature-client-timeout.md)
-- [A late key makes a query omit a healthy large partition (open)](clients/late-key-omits-large-partition.md)
+- [A late key makes a query omit a healthy large partition (partly open)](clients/late-key-omits-large-partition.md)
 - [One late key failed all keys of `execute_lookups`](clients/late-key-fails-all-keys.md)
 - [`execute_lookups` kept using a cut-off node](clients/lookups-use-cut-off-node.md)
 - [A TTL started during the coordinator's pause](clients/ttl-starts-in-a-pause.md)

@@ -286,6 +286,33 @@ TEST_F(MultiReadTest, PartialResultHasAllKeysWithAQuorumWithinTheTimeout) {
   }
 }
 
+TEST_F(MultiReadTest, LateKeyOmitsNoLargePartition) {
+  constexpr size_t kAddedRowCount = 60;
+  const std::vector<size_t> late_nodes = list_remote_replicas();
+  int late_key = 0;
+  while (list_replicas(late_key) != late_nodes) ++late_key;
+  int large_key = 0;
+  const auto is_healthy = [&](int key) {
+    const std::vector<size_t> nodes = list_replicas(key);
+    return std::ranges::find_first_of(nodes, late_nodes) == nodes.end();
+  };
+  while (!is_healthy(large_key)) ++large_key;
+  const std::string padding(10'000, 'p');
+  for (size_t row = 0; row < kAddedRowCount; ++row) {
+    ASSERT_OK(execute_query(fmt::format("INSERT INTO ks.t (k, c, padding) VALUES ({}, {}, '{}')",
+                                        large_key, row, padding)));
+  }
+  for (const size_t node : late_nodes) cluster.get_machine(node).pause_process();
+  for (int count = 0; count < 5; ++count) {
+    const Result<client::ResultSet> rows = execute_query(fmt::format(
+        "SELECT c FROM ks.t WHERE k IN ({}, {}) USING TIMEOUT 100ms ALLOW PARTIAL RESULTS",
+        large_key, late_key));
+    ASSERT_OK(rows);
+    EXPECT_EQ(rows->get_row_count(), kAddedRowCount);
+    EXPECT_GT(last_latency, 90ms);
+  }
+}
+
 // After the slow reads, twice the tail latency exceeds the timeout of the last read.
 TEST_F(MultiReadTest, ReadIsHedgedWithinItsTimeoutAfterSlowReads) {
   int key = 0;
@@ -314,22 +341,26 @@ TEST_F(MultiReadTest, ReadIsHedgedWithinItsTimeoutAfterSlowReads) {
 
 // The timeouts end before, between and after the reads of the large partition.
 TEST_F(MultiReadTest, PartialResultHasNoPartOfAPartition) {
-  constexpr size_t kAddedRowCount = 60;
   const std::string padding(10'000, 'p');
-  for (size_t row = 1; row <= kAddedRowCount; ++row) {
-    ASSERT_OK(execute_query(fmt::format(
-        "INSERT INTO ks.t (k, c, version, padding) VALUES (17, {}, 1, '{}')", row, padding)));
+  size_t added_row_count = 0;
+  // Only the first size can be read again in one step.
+  for (const size_t row_count : {60, 120}) {
+    while (added_row_count < row_count) {
+      ASSERT_OK(execute_query(
+          fmt::format("INSERT INTO ks.t (k, c, version, padding) VALUES (17, {}, 1, '{}')",
+                      ++added_row_count, padding)));
+    }
+    set_network_delay(500us);
+    std::set<bool> outcomes;
+    for (Duration timeout = 1ms; timeout < 40ms; timeout += 500us) {
+      const Versions versions =
+          select_all_keys(fmt::format("USING TIMEOUT {}us ALLOW PARTIAL RESULTS", timeout / 1us))
+              .value();
+      EXPECT_EQ(last_row_count, versions.size() + (versions.contains(17) ? row_count : 0));
+      outcomes.insert(versions.contains(17));
+    }
+    EXPECT_EQ(outcomes.size(), 2) << "row_count=" << row_count;
   }
-  set_network_delay(500us);
-  std::set<bool> outcomes;
-  for (Duration timeout = 5ms; timeout < 40ms; timeout += 500us) {
-    const Versions versions =
-        select_all_keys(fmt::format("USING TIMEOUT {}us ALLOW PARTIAL RESULTS", timeout / 1us))
-            .value();
-    EXPECT_EQ(last_row_count, versions.size() + (versions.contains(17) ? kAddedRowCount : 0));
-    outcomes.insert(versions.contains(17));
-  }
-  EXPECT_EQ(outcomes.size(), 2);
 }
 
 TEST_F(MultiReadTest, ClientLookupHasRowsOrAnErrorForEachKey) {

@@ -13,6 +13,8 @@ using replication::MultiRead;
 
 // The partitions of an IN relation are read concurrently, and share this limit of result bytes.
 constexpr size_t kMaxConcurrentReadBytes = ConcurrentReadLimiter::kMaxRequestBytes;
+// The limit of a partition that is read in one step beside a late key.
+constexpr size_t kMaxRereadBytes = 1_MiB;
 
 }  // namespace
 
@@ -30,6 +32,45 @@ Task<> MultiPartitionSelect::read_each_key(MultiRead& read) {
   WaitGroup pending;
   for (size_t index = 0; index < read.keys.size(); ++index) pending.spawn(read_key(index));
   co_await pending.wait();
+}
+
+Task<> MultiPartitionSelect::reread_large_partitions(const MultiRead& read, Wave& large_wave) {
+  std::vector<KeyRead> keys;
+  for (const KeyRead& key_read : read.keys) {
+    if (!key_read.result || !*key_read.result) continue;
+    if (key_read.discarded_bytes != 0 || is_cut_short(read.command.slice, **key_read.result)) {
+      keys.push_back({key_read.key, key_read.token});
+    }
+  }
+  if (keys.empty()) co_return;
+  // The request's admission permit covers none of these reads.
+  large_wave.reservation = select_.services.concurrent_reads.reserve_reads(
+      select_.plan.table->table_id, keys.size() + 1, kMaxRereadBytes + select_.ranges.size());
+  keys.resize(large_wave.reservation.read_count - 1);
+  if (keys.empty()) co_return;
+  large_wave.read = {.replica_map = read.replica_map,
+                     .command = read.command,
+                     .options = read.options,
+                     .expected_result_bytes = kMaxRereadBytes,
+                     .retains_first_result = false,
+                     .allows_partial_results = true,
+                     .keys = std::move(keys)};
+  large_wave.read.command.byte_limit = kMaxRereadBytes;
+  co_await select_.services.coordinator.read_partitions(large_wave.read);
+}
+
+void MultiPartitionSelect::adopt_complete_results(Wave& large_wave, Wave& wave) {
+  MultiRead& read = wave.read;
+  large_wave.reservation = {};
+  for (KeyRead& large_read : large_wave.read.keys) {
+    const Result<ReadResult>& result = *large_read.result;
+    if (!result || large_read.discarded_bytes != 0 || is_cut_short(read.command.slice, *result) ||
+        !select_.services.concurrent_reads.try_retain_result(wave.reservation,
+                                                             result->partition.size())) {
+      continue;
+    }
+    *std::ranges::find(read.keys, large_read.key, &KeyRead::key) = std::move(large_read);
+  }
 }
 
 void MultiPartitionSelect::record_results(Wave& wave) {
@@ -77,10 +118,25 @@ Task<MultiPartitionSelect::Wave> MultiPartitionSelect::read_wave(std::span<const
   }
   read.keys.reserve(read_count);
   for (const Bytes key : keys.first(read_count)) read.keys.push_back({key, compute_token(key)});
-  co_await (select_.is_system_table() || !select_.legacy_keys.empty()
-                ? read_each_key(read)
-                : select_.services.coordinator.read_partitions(read));
+  Wave large_wave;
+  WaitGroup rereads;
+  if (select_.is_system_table() || !select_.legacy_keys.empty()) {
+    co_await read_each_key(read);
+  } else if (read.allows_partial_results && read_count > 1) {
+    // Once a late key has used up the timeout, no further read can complete a large partition.
+    const auto start_rereads = [&, scheduling_class = get_scheduling_class()] {
+      rereads.spawn(run_in_class(scheduling_class, reread_large_partitions(read, large_wave)));
+    };
+    Timer reread_timer([&start_rereads] { start_rereads(); });
+    reread_timer.arm_after((read.options.deadline - get_cached_time()) / 2);
+    co_await select_.services.coordinator.read_partitions(read);
+  } else {
+    co_await select_.services.coordinator.read_partitions(read);
+  }
+  co_await rereads.wait();
   record_results(wave);
+  if (!large_wave.read.keys.empty()) [[unlikely]]
+    adopt_complete_results(large_wave, wave);
   co_return wave;
 }
 

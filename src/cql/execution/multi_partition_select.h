@@ -30,6 +30,10 @@ class MultiPartitionSelect {
   // first key's result is never discarded.
   Task<Wave> read_wave(std::span<const Bytes> keys, WaveKind kind);
   Task<> read_each_key(replication::MultiRead& read);
+  // Reads the partitions again whose results in `read`, which is still pending, are incomplete.
+  Task<> reread_large_partitions(const replication::MultiRead& read, Wave& large_wave);
+  // Replaces results of `wave` with those of `large_wave` that are complete.
+  void adopt_complete_results(Wave& large_wave, Wave& wave);
   void record_results(Wave& wave);
   // Whether the result of key `index` was discarded or cut to share the memory of `read`.
   bool needs_second_read(const replication::MultiRead& read, size_t index) const;
