@@ -523,6 +523,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Password changes blocked logins](security/password-changes-block-logins.md)
 - [A TLS key that every user could read was accepted](security/public-tls-key.md)
 - [The connections of a recreated role refused every request](security/recreated-role-connections.md)
+- [A refused TLS handshake was not logged](security/refused-handshake-is-not-logged.md)
 - [A dropped role read and deleted through a paused or cut-off node](security/revocation-misses-a-node.md)
 - [A new cluster secret needed an outage](security/secret-change-needs-outage.md)
 - [A session outlived its password](security/session-outlives-password.md)

@@ -20,7 +20,29 @@ Duration get_failure_delay() {
   return std::min(get_core_count() * kFailureDelayPerCore, kMaxFailureDelay);
 }
 
+// What a task shares with a login that may end before it.
+struct SharedOutcome {
+  Event* completion = nullptr;  // Null once the login no longer waits.
+  Result<> result = make_error(ErrorCode::overloaded, "too many logins await verification");
+};
+
+Task<> store_outcome(Task<Result<>> task, std::shared_ptr<SharedOutcome> outcome) {
+  outcome->result = co_await task;
+  if (outcome->completion != nullptr) outcome->completion->set();
+}
+
 }  // namespace
+
+Task<Result<>> Authenticator::Attempt::run_unless_cancelled(Task<Result<>> task) {
+  const auto outcome = std::make_shared<SharedOutcome>(&wakeup_);
+  if (is_cancelled_) co_return outcome->result;
+  wakeup_.reset();
+  spawn(store_outcome(std::move(task), outcome));
+  co_await wakeup_.wait();
+  wakeup_.reset();
+  outcome->completion = nullptr;
+  co_return outcome->result;
+}
 
 Authenticator::Authenticator(std::string built_in_role_hash)
     : built_in_role_{.password_hash = std::move(built_in_role_hash),

@@ -28,6 +28,9 @@ class Authenticator {
       is_cancelled_ = true;
       wakeup_.set();
     }
+    // Returns the result of `task`, or overloaded as soon as the login is cancelled. `task` then
+    // continues, so it must not refer to the connection. Not during authenticate_role().
+    Task<Result<>> run_unless_cancelled(Task<Result<>> task);
 
    private:
     friend class Authenticator;

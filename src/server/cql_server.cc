@@ -1,5 +1,6 @@
 #include "server/cql_server.h"
 
+#include "base/logging.h"
 #include "cluster/cluster_service.h"
 #include "cluster/request_refusal.h"
 #include "cql/execution/pause_detector.h"
@@ -42,9 +43,18 @@ CqlServer::CqlServer(cql::QueryProcessor& processor, cluster::ClusterService& cl
                            [this] { return services_.requests_in_flight.get_pending_count(); });
 }
 
+// Port scans and health checks close their connections, which is not worth a line.
+void CqlServer::report_failed_handshake(const Error& error) {
+  constexpr Duration kMinLogInterval = 1min;
+  services_.metrics.protocol_errors.increment();
+  if (error.code != ErrorCode::unauthorized || get_cached_time() < next_handshake_log_time_) return;
+  next_handshake_log_time_ = get_cached_time() + kMinLogInterval;
+  log_warning("refused a CQL connection: {}", error.message);
+}
+
 Task<> CqlServer::serve_connection(AcceptedConnection accepted, const PendingLogin& pending_login) {
   Result<Socket> socket = co_await open_server_socket(std::move(accepted), services_.options.tls);
-  if (!socket) services_.metrics.protocol_errors.increment();
+  if (!socket) report_failed_handshake(socket.error());
   if (!socket || services_.refusal_scope != RefusalScope::none || is_node_inactive()) co_return;
   CqlConnection connection(services_, datagrams_, std::move(*socket));
   connection.index_in_server = connections_.size();

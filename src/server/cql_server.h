@@ -39,6 +39,8 @@ class CqlServer {
   // Whether the node is suspended or being removed. It then accepts no connections.
   bool is_node_inactive() const;
   Task<> close_connections_while_inactive();
+  // Counts a failed TLS handshake, and logs the reason of at most one a minute.
+  void report_failed_handshake(const Error& error);
   // See CqlConnection::continue_draining(). `elapsed` is the time since the first call.
   bool continue_draining(Duration elapsed);
 
@@ -46,6 +48,7 @@ class CqlServer {
   DatagramServer datagrams_;
   std::vector<CqlConnection*> connections_;  // Each connection knows its index.
   bool is_closing_connections_ = false;
+  MonotonicTime next_handshake_log_time_;
 };
 
 }  // namespace widecore::server

@@ -27,6 +27,7 @@ pytestmark = pytest.mark.usefixtures("private_namespaces")
 WRITE_TIMEOUT_ERROR = "0x1100"
 UNAUTHORIZED_ERROR = "0x2100"
 IS_BOOTSTRAPPING_CODE = 0x1002
+BAD_CREDENTIALS_CODE = 0x0100
 
 
 def begin_removal(observer: Node, node: Node) -> None:
@@ -92,8 +93,11 @@ def test_node_that_returns_during_its_removal_times_out_no_writes(
     wait_until(accepts_writes, "the node serves after the cancellation", timeout_s=120)
 
 
-@expect_failure("the further reads of a large partition wait for the late key")
-def test_late_key_omits_no_large_partition(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize(
+    "row_count",
+    [100, pytest.param(300, marks=expect_failure("a partition above 1 MiB needs further reads"))],
+)
+def test_late_key_omits_no_large_partition(start_cluster: StartCluster, row_count: int) -> None:
     cluster = start_cluster(ClusterOptions(2, 1, "256M", LONG_TIMEOUTS))
     node, late_node = cluster.nodes
     create_tables(node, 1, "t (k int, c int, v blob, PRIMARY KEY (k, c))")
@@ -106,7 +110,10 @@ def test_late_key_omits_no_large_partition(start_cluster: StartCluster) -> None:
     value = "ab" * 4000
     execute_statements(
         node,
-        (f"INSERT INTO ks.t (k, c, v) VALUES ({large_key}, {c}, 0x{value})" for c in range(100)),
+        (
+            f"INSERT INTO ks.t (k, c, v) VALUES ({large_key}, {c}, 0x{value})"
+            for c in range(row_count)
+        ),
     )
     query = (
         f"SELECT c FROM ks.t WHERE k IN ({large_key}, {late_key}) "
@@ -122,7 +129,9 @@ def test_late_key_omits_no_large_partition(start_cluster: StartCluster) -> None:
         return "(timeout)" in str(result.response_future.warnings)
 
     wait_until(try_query, "a key is late", interval_s=1)
-    assert_promise(row_counts[-1] == 100, f"the query returns {row_counts[-1]} of 100 rows")
+    assert_promise(
+        row_counts[-1] == row_count, f"the query returns {row_counts[-1]} of {row_count} rows"
+    )
 
 
 def test_cut_off_node_does_not_deny_a_granted_permission(
@@ -170,3 +179,24 @@ def test_cut_off_node_does_not_deny_a_granted_permission(
                 return int.from_bytes(reply.body[:4]) == IS_BOOTSTRAPPING_CODE
 
             wait_until(is_login_refused, "the node leaves the login to another node")
+
+
+def test_newly_cut_off_node_does_not_refuse_the_credentials_of_a_new_role(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    password_file = write_secret(tmp_path / "password", "admin-password")
+    settings = {**LONG_TIMEOUTS, "superuser_password_file": password_file}
+    cluster = start_cluster(ClusterOptions(3, 1, "64M", settings))
+    *majority, node = cluster.nodes
+
+    def get_login_error_code() -> int:
+        with RawConnection(node.address) as connection:
+            connection.send_startup(Opcode.AUTHENTICATE)
+            reply = connection.send_credentials("r", "p")
+        assert reply.opcode == Opcode.ERROR
+        return int.from_bytes(reply.body[:4])
+
+    wait_until(lambda: get_login_error_code() == BAD_CREDENTIALS_CODE, "the role is unknown")
+    with block_links(list_links_between([node], majority)):
+        # The node cannot know whether the others have created the role by now.
+        assert get_login_error_code() == IS_BOOTSTRAPPING_CODE

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import pytest
 
 from harness.certificates import create_certificate, create_node_certificate, write_secret
-from harness.cluster import HTTP_PORT, ClusterOptions, LocalCluster, Node, run_cluster
+from harness.cluster import HTTP_PORT, ClusterOptions, LocalCluster, Node, run_cluster, wait_until
 from harness.frames import CQL_PORT, Frame, Opcode
 
 ADMIN_HEADERS = {"Content-Type": "application/json"}
@@ -59,6 +59,19 @@ def test_tls_connections_end_with_close_notify(tls_node: TlsNode) -> None:
     assert response.endswith(b"every core responds\n")
     unsupported_version = Frame(Opcode.OPTIONS, version=9).encode()
     assert tls_node.read_until_close_notify(CQL_PORT, unsupported_version)[4] == Opcode.ERROR
+
+
+def test_client_without_a_common_cipher_suite_is_logged(tls_node: TlsNode) -> None:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    context.set_ciphers("AES128-SHA:AES256-SHA")  # The defaults of Spark's connector.
+    address = tls_node.node.address
+    with (
+        socket.create_connection((address, CQL_PORT), 60) as transport,
+        pytest.raises(ssl.SSLError),
+    ):
+        context.wrap_socket(transport, server_hostname=address)
+    wait_until(lambda: "no shared cipher" in tls_node.node.read_log(), "the node logs the reason")
 
 
 def test_abandoned_handshakes_are_not_computed(tls_node: TlsNode) -> None:

@@ -14,6 +14,15 @@ namespace widecore::server {
 
 using protocol::Opcode;
 
+namespace {
+
+// A coroutine, so that nothing is sent for a login that is already cancelled.
+Task<Result<>> fetch_current_roles(cluster::ClusterService& cluster) {
+  co_return co_await cluster.catch_up_with_voters();
+}
+
+}  // namespace
+
 Result<> Handshake::handle_message(const protocol::FrameHeader& header, Bytes message) {
   const bool needs_startup = phase_ == Phase::awaiting_startup;
   if (header.opcode != (needs_startup ? Opcode::startup : Opcode::auth_response)) {
@@ -49,15 +58,23 @@ Result<> Handshake::handle_message(const protocol::FrameHeader& header, Bytes me
 Task<Result<>> Handshake::complete_login(int16_t stream, Authenticator::Attempt& attempt) {
   const protocol::Credentials credentials = *std::exchange(credentials_, std::nullopt);
   const std::string& name = credentials.username;
-  const Result<Role> login = co_await authenticator_->authenticate_role(
-      cluster_.get_metadata()->share_schema(), name, credentials.password, attempt);
-  // Clients try no other node after BadCredentials. A login must not wait for the voters.
-  if (!login && login.error().code == ErrorCode::unauthorized && name != kBuiltInRoleName &&
-      !cluster::is_in_majority(cluster_)) {
-    co_return make_error(
-        ErrorCode::not_ready,
-        "{} (the roles may be outdated: this node reaches no majority of the cluster)",
-        login.error().message);
+  const std::shared_ptr<const Schema> schema = cluster_.get_metadata()->share_schema();
+  Result<Role> login =
+      co_await authenticator_->authenticate_role(schema, name, credentials.password, attempt);
+  // Clients try no other node after BadCredentials, so that answer needs the current roles.
+  if (!login && login.error().code == ErrorCode::unauthorized && name != kBuiltInRoleName) {
+    const Result<> status =
+        cluster::is_in_majority(cluster_)
+            ? co_await attempt.run_unless_cancelled(fetch_current_roles(cluster_))
+            : make_error(ErrorCode::unavailable, "this node reaches no majority of the cluster");
+    if (!status) {
+      co_return make_error(ErrorCode::not_ready, "{} (the roles may be outdated: {})",
+                           login.error().message, status.error().message);
+    }
+    if (const auto new_schema = cluster_.get_metadata()->share_schema(); new_schema != schema) {
+      login = co_await authenticator_->authenticate_role(new_schema, name, credentials.password,
+                                                         attempt);
+    }
   }
   CO_ASSIGN_OR_RETURN(const Role role, login);
   password_hash_ = role.password_hash;

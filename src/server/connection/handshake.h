@@ -19,7 +19,7 @@ namespace widecore::server {
 class Handshake {
  public:
   // `authenticator` is null if clients need not log in.
-  Handshake(Socket& socket, const cluster::ClusterService& cluster, Authenticator* authenticator)
+  Handshake(Socket& socket, cluster::ClusterService& cluster, Authenticator* authenticator)
       : socket_(socket), cluster_(cluster), authenticator_(authenticator) {}
 
   bool is_complete() const { return phase_ == Phase::complete; }
@@ -41,7 +41,7 @@ class Handshake {
   enum class Phase : uint8_t { awaiting_startup, awaiting_credentials, complete };
 
   Socket& socket_;
-  const cluster::ClusterService& cluster_;
+  cluster::ClusterService& cluster_;
   Authenticator* const authenticator_;
   Phase phase_ = Phase::awaiting_startup;
   protocol::StartupOptions startup_options_;

@@ -97,7 +97,7 @@ class RequestServices {
   cql::QueryProcessor& processor;
   cql::StatementRunner statement_runner;
   cql::PauseDetector& pause_detector;
-  const cluster::ClusterService& cluster;
+  cluster::ClusterService& cluster;
   replication::HotKeyMonitor& hot_keys;
   const CqlServerOptions options;
   AdmissionQueue admission;
