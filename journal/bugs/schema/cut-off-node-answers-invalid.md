@@ -16,6 +16,7 @@ A majority has saved each successful change, so one of them has it. If too few a
 | Retrying Invalid in the client | Rejected: it would lead from a node with the new schema to one with the old |
 
 **Cost.** An invalid statement takes a round trip to the voters. Without them it gets Unavailable, with the original message (`ClientAvailabilityTest.KnownIssue*`).
+That stays: a node without the voters cannot tell a misspelled name from one that it has missed, so Invalid would bring the bug back.
 
 **Tests.** `ClientAvailabilityTest.UsesATableThatAnIsolatedNodeLacks` and `NewlyIsolatedNodeReportsNoMissedTableAsInvalid`.
 

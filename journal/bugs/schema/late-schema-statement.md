@@ -97,3 +97,9 @@ Test: `DelayedTruncationTest.DiscardsNothingAfterItsKeyspaceWasDroppedAndCreated
 The tests of `SlowClockTruncationTest` send such a statement, so their keyspace is created without a timestamp.
 
 **Tests.** `DelayedKeyspaceTest.*`.
+
+## Statements that queue for 10 s (open)
+
+`NodeTest.KnownIssueQueuedSchemaStatementsAreRefused` pipelines 60 `CREATE TABLE` statements over a link of 150 ms. Two fixes were considered by reading, and none was built.
+Exempting the time in the queue weakens the fence: the client may have repeated the `CREATE` elsewhere and dropped the table since. Ending within 10 s needs several proposals in flight,
+but each precondition must see the effects of all earlier ones.

@@ -33,3 +33,6 @@ surviving rows in the simulation's final scan.
 - A node of 0.2.0 commits a change of the default TTL without checking for quorums, and does not count as fenced. With one replica down, upgraded nodes
   held the table until it returned. No table is held below feature level 2: earlier versions hold nothing, so a mixed cluster has no single point of effect either way.
   Test: `test_alter_through_an_earlier_release_holds_no_table`.
+
+**The first 750 ms (open).** Two fixes were considered by reading, and none was built. Limiting the waiters to half of the admission memory would fail the excess in every ordinary hold of a
+busy table, which now only waits. Lending their memory, as waiting cache misses do, helps no writes, and the release would start all reads at once with up to four times the pool.
