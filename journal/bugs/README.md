@@ -247,6 +247,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [erase-deleted-data failed after an interrupted join](erasure/erasure-after-interrupted-join.md)
 - [An erasure succeeded beside a pending snapshot](erasure/erasure-beside-pending-snapshot.md)
 - [An erasure made a transient read error of a snapshot permanent](erasure/erasure-discards-unreadable-rows.md)
+- [An erasure succeeded beside the snapshot of a lagging replica](erasure/erasure-beside-lagging-snapshot.md)
 - [erase-deleted-data left values in automatic snapshots, and a replay returned others](erasure/erasure-gaps-in-snapshots-and-replay.md)
 - [erase-deleted-data left the keys of deleted rows](erasure/erasure-keeps-clustering-keys.md)
 - [Deleted values survived an erasure in copied SSTables](erasure/erasure-misses-copied-sstables.md)

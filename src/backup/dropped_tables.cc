@@ -4,6 +4,7 @@
 
 #include "backup/backup_context.h"
 #include "backup/snapshot.h"
+#include "backup/snapshot_erasure.h"
 #include "backup/snapshot_format.h"
 #include "backup/unfinished_batches.h"
 #include "base/logging.h"
@@ -181,6 +182,7 @@ Task<Result<>> DroppedTableService::start_service() {
                            "Dropped or truncated tables whose snapshot is not written yet.",
                            [this] { return count_pending_snapshots(); });
   register_saved_batch_handler(context_, *this);
+  register_snapshot_digest_handler(context_, *this);
   spawn(SchedulingClass::system, run_publication_loop());
   spawn(SchedulingClass::scan, run_snapshot_loop());
   co_return Result<>();

@@ -7,15 +7,12 @@
 #include "runtime/scheduler.h"
 
 namespace widecore::backup {
-namespace {
 
 const ReplicatedRange* find_range(const KeyspacePlacement& placement, Token token) {
   const auto range = std::ranges::lower_bound(
       placement.ranges, token, {}, [](const ReplicatedRange& each) { return each.span.last; });
   return range == placement.ranges.end() || range->span.first > token ? nullptr : &*range;
 }
-
-}  // namespace
 
 uint64_t SnapshotOrigin::compute_snapshot_id() const {
   return compute_hash(serialize(std::tie(name, cluster_id, node_id, start_microseconds)));

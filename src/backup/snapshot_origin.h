@@ -31,6 +31,9 @@ struct KeyspacePlacement {
   WIDECORE_FIELDS(ranges, replica_nodes)
 };
 
+// Returns null unless the node had `token`.
+const ReplicatedRange* find_range(const KeyspacePlacement& placement, Token token);
+
 // Which part of which cluster's data a snapshot holds.
 struct SnapshotOrigin {
   std::string name;  // At its creation; the directory may have been renamed.

@@ -265,8 +265,7 @@ def test_new_core_count_of_a_peer_returns_no_erased_value(
     assert not paths, f"the deleted value is in {paths}"
 
 
-@expect_failure("an automatic snapshot keeps its tombstones")
-def test_erasure_removes_a_purged_key_from_a_later_snapshot(
+def test_erasure_names_a_later_snapshot_with_a_purged_key(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:
     cluster = start_cluster(ClusterOptions(1, 1, settings={"purge_margin_s": 3}))
@@ -287,17 +286,18 @@ def test_erasure_removes_a_purged_key_from_a_later_snapshot(
     )
     floor_time = time.time()
     session.execute("TRUNCATE users")
-    node.wait_for_snapshots(1)
+    [name] = node.wait_for_snapshots(1)
     wait_until(
         lambda: (
             time.time() - node.sum_metric("widecore_purge_horizon_age_seconds") > floor_time + 1
         ),
         "the horizon has passed the rise of the floor",
     )
+    result = run_widecore("admin", "--host", node.address, "erase-deleted-data", check=False)
+    assert result.returncode != 0 and f"{name} may still hold deleted data" in result.stderr
+    node.run_admin_command("delete-snapshot", "--name", name)
     node.run_admin_command("erase-deleted-data")
-    paths = find_files_with_secret(cluster)
-    assert all("snapshots" in path.parts for path in paths)
-    assert_promise(not paths, f"the purged key is in {paths}")
+    assert find_files_with_secret(cluster) == []
 
 
 @expect_failure("a tombstone contains its key until it is purged")

@@ -21,7 +21,7 @@ The merge omits dropped columns. The command fails, and names the directory, if 
 
 For the third case, the [notice](erasure-misses-copied-sstables.md) of an erasure makes the other replicas flush and save their cursors first.
 
-The second case is open, and so is one that another independent model found: the snapshot of a replica that missed the deletion, and then the drop, keeps the values. The two depend on each other.
+The second case stayed open until a [later fix](erasure-beside-lagging-snapshot.md), and so did one that another independent model found: the snapshot of a replica that missed the deletion, and then the drop, keeps the values. The two depend on each other.
 A tombstone must stay in a snapshot, because that of a lagging node may hold the rows that it covers, and may have been copied elsewhere. The lagging node's files are those of a run without the deletion,
 and nothing is replayed to a dropped table. Only a repair between snapshots would remove the values; it was not built. The snapshots expire after a day by default, and the manual says which to delete earlier.
 
@@ -33,4 +33,3 @@ The copy now omits those columns. The erasure first completes the stored batches
 `test_snapshot_on_another_filesystem_has_no_dropped_column` and `StorageCommandTest.ErasureCoversAnUnfinishedLoggedBatch`.
 
 In `test_erasure.py`: `test_erasure_covers_the_snapshot_of_a_later_truncate`, `test_erasure_reports_a_snapshot_with_a_corrupt_manifest` and `test_new_core_count_of_a_peer_returns_no_erased_value`.
-Expected failures: `test_erasure_removes_a_purged_key_from_a_later_snapshot` and `StorageCommandTest.KnownIssue*`.

@@ -1,5 +1,6 @@
 #include "backup/erasure_notice.h"
 #include "backup/snapshot.h"
+#include "backup/snapshot_erasure.h"
 #include "convergence/topology/topology_service.h"
 #include "cql/execution/batch_log.h"
 #include "cql/query_processor.h"
@@ -72,6 +73,7 @@ Task<Result<Json>> execute_erase(AdminCall& call) {
   CO_ASSIGN_OR_RETURN(Json result, co_await run_on_all_stores(call, &Store::erase_deleted_data));
   CO_RETURN_IF_ERROR(co_await backup::merge_linked_snapshots(call.node.get_backup_context(),
                                                              call.node.get_dropped_tables()));
+  CO_RETURN_IF_ERROR(co_await backup::check_automatic_snapshots(call.node.get_backup_context()));
   co_return result;
 }
 

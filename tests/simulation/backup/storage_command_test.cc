@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "protocol/request.h"
 #include "simulation/backup/backup_fixture.h"
 #include "simulation/framework/direct_request.h"
@@ -228,9 +226,11 @@ TEST_F(StorageCommandTest, ErasureCoversAnUnfinishedLoggedBatch) {
   for (const size_t index : {0, 1, 2}) EXPECT_FALSE(has_secret(index)) << index;
 }
 
-// A known issue: no deletion is replayed to a dropped table.
-TEST_F(StorageCommandTest, KnownIssueSnapshotOfAReplicaThatMissedADeletionKeepsTheValue) {
+// No deletion is replayed to a dropped table.
+TEST_F(StorageCommandTest, ErasureNamesTheSnapshotOfAReplicaThatMissedADeletion) {
   create_table(0);
+  const std::string name =
+      fmt::format("dropped-ks-t-{}", get_metadata().get_schema().find_table("ks", "t")->table_id);
   execute_queries({"INSERT INTO ks.t (k, v) VALUES (1, 'secret')"});
   cluster_.isolate_node(2);
   simulation_.run_for(10s);
@@ -239,9 +239,73 @@ TEST_F(StorageCommandTest, KnownIssueSnapshotOfAReplicaThatMissedADeletionKeepsT
   simulation_.run_for(5s);
   cluster_.end_isolations();
   simulation_.run_for(20s);
+  // A snapshot without values has none that were deleted.
+  for (const size_t index : {0, 1}) EXPECT_OK(run_command(index, "erase-deleted-data"));
+  const std::string error = get_command_error(2, "erase-deleted-data");
+  EXPECT_THAT(error, testing::HasSubstr(name));
+  EXPECT_THAT(error, testing::HasSubstr("values differ"));
+  // The evidence of the deletion is only in the other snapshots.
+  for (const size_t index : {0, 1})
+    ASSERT_OK(run_command(index, "delete-snapshot", {{"name", name}}));
+  EXPECT_THAT(get_command_error(2, "erase-deleted-data"), testing::HasSubstr("has no snapshot"));
+  ASSERT_OK(run_command(2, "delete-snapshot", {{"name", name}}));
   run_on_all_nodes("erase-deleted-data");
-  EXPECT_FALSE(has_secret(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_secret(2)), "has_secret");
+  for (const size_t index : {0, 1, 2}) EXPECT_FALSE(has_secret(index)) << index;
+}
+
+// Each node shares different ranges with each of the others.
+class SnapshotErasureTest : public BackupFixture {
+ protected:
+  SnapshotErasureTest()
+      : BackupFixture(/*node_count=*/5, /*replication_factor=*/3, /*storage_memory_percent=*/50,
+                      /*core_count=*/2) {}
+
+  void SetUp() override {
+    BackupFixture::SetUp();
+    execute_queries(
+        {"CREATE TABLE ks.t (k int, c int, s text STATIC, v text, m map<int, int>, dropped int, "
+         "PRIMARY KEY (k, c))"});
+    // The nodes have different SSTables, which divide the large partition 0 at different rows.
+    for (int row = 0; row < 200; ++row) {
+      ASSERT_OK(
+          send_query(fmt::format("INSERT INTO ks.t (k, c, s, v, m, dropped) VALUES ({0}, {1}, 's', "
+                                 "'{1:20000}', {{1: 1, 2: 2}}, 1) USING TTL {2}",
+                                 row % 2 == 0 ? 0 : row, row, row % 3 * 1000)));
+      if (row % 30 == 0) ASSERT_OK(run_command(row / 30 % 5, "flush"));
+    }
+    execute_queries({"DELETE FROM ks.t WHERE k = 0 AND c > 10 AND c < 90",
+                     "DELETE m[1] FROM ks.t WHERE k = 3 AND c = 3", "DELETE FROM ks.t WHERE k = 1",
+                     "ALTER TABLE ks.t DROP dropped"});
+    ASSERT_OK(run_command(0, "compact"));
+  }
+};
+
+TEST_F(SnapshotErasureTest, ConcurrentErasuresAcceptEqualSnapshots) {
+  execute_queries({"TRUNCATE ks.t"});
+  ASSERT_OK(run_command(1, "erase-deleted-data"));
+  for (const Result<Json>& result : simulation_.run_task(cluster_.get_client_machine(), [&] {
+         std::vector<Task<Result<Json>>> calls;
+         for (const size_t index : cluster_.list_active_nodes()) {
+           calls.push_back(call_command(index, "erase-deleted-data", {}));
+         }
+         return when_all(std::move(calls));
+       })) {
+    EXPECT_OK(result);
+  }
+}
+
+TEST_F(SnapshotErasureTest, ErasureDetectsAMissedOverwrite) {
+  cluster_.isolate_node(4);
+  simulation_.run_for(10s);
+  for (int key = 5; key < 45; key += 2) {
+    ASSERT_OK(send_query(fmt::format("UPDATE ks.t SET s = 'new' WHERE k = {}", key),
+                         ConsistencyLevel::quorum));
+  }
+  execute_queries({"DROP TABLE ks.t"});
+  simulation_.run_for(5s);
+  cluster_.end_isolations();
+  simulation_.run_for(20s);
+  EXPECT_THAT(get_command_error(4, "erase-deleted-data"), testing::HasSubstr("values differ"));
 }
 
 TEST_F(StorageCommandTest, ErasureAfterThePurgeLeavesNoCachedKey) {
