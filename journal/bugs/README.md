@@ -429,6 +429,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A full node that had missed a write served no reads after a reboot](recovery/full-disk-refuses-awaited-replay.md)
 - [The only node of a datacenter was not suspended](recovery/only-node-of-a-datacenter-is-not-suspended.md)
 - [Three of five nodes did not serve after a slow stop of the cluster](recovery/drained-voters-lose-their-votes.md)
+- [The node that stopped first stayed suspended](recovery/first-stopped-node-stays-suspended.md)
 - [A decommission held core 0 of each gaining node for seconds](recovery/quadratic-loss-list.md)
 - [A rebuild ignored a replica whose removal was then cancelled](recovery/rebuild-during-cancelled-removal.md)
 - [A rebuilt node relayed no writes until its next start](recovery/rebuilt-node-relays-nothing.md)

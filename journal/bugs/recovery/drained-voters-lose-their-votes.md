@@ -12,6 +12,6 @@ The 5 minutes also apply below feature level 6, because a drained process of 0.4
 
 **Cost.** For those 5 minutes no waiver covers the drained node. A node that reboots beside two suspended voters, of which one was drained, waits for one of them.
 
-**Still open.** The node that stopped first serves only once most voters run, and so do nodes that crashed in that order.
+The node that stopped first needed [a further fix](first-stopped-node-stays-suspended.md).
 
 **Tests.** `SuspensionTest.FirstThreeOfFiveStoppedNodesServeAfterTheirStart`, `SuspensionTest.DatacenterServesAloneAfterASlowStopOfTheCluster`.

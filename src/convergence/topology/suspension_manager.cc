@@ -13,6 +13,9 @@ constexpr Duration kSuspensionDelay = 10s;
 // suspended replicas would leave a range without a quorum until most voters have started again.
 constexpr Duration kClusterStopSuspensionDelay = 5min;
 constexpr Duration kMaxResumptionCommitDuration = 1s;
+constexpr Duration kStopResumptionTimeout = 1s;
+// With this many other drained nodes, the local drain can be the last with a metadata quorum.
+constexpr size_t kMinClusterStopDrainCount = 2;
 // With fewer nodes, one more failure would usually leave no metadata quorum for the resumption.
 constexpr ptrdiff_t kMinNodeCount = 5;
 // The nodes of a failed rack return together, and each resumption is an entry of the metadata log.
@@ -20,11 +23,9 @@ constexpr size_t kMaxDownNodeCount = 2;
 // One unreachable node has more likely failed, and its neighbors need waivers before they reboot.
 constexpr size_t kMinPartitionedNodeCount = 2;
 
-// Whether no transition has run, or is running, since the local node was suspended.
-bool is_placement_unchanged(const cluster::ClusterMetadata& metadata) {
-  const cluster::Topology& topology = metadata.get_topology();
-  return !topology.transition &&
-         topology.placement_epoch < topology.suspensions.at(metadata.get_local_node_id()).epoch;
+// Whether no transition has run, or is running, since node `id` was suspended.
+bool is_placement_unchanged(const cluster::Topology& topology, NodeId id) {
+  return !topology.transition && topology.placement_epoch < topology.suspensions.at(id).epoch;
 }
 
 bool can_suspend_nodes(const cluster::ClusterMetadata& metadata) {
@@ -62,6 +63,31 @@ bool may_be_partitioned_quorum(const cluster::ClusterService& cluster,
   });
 }
 
+// Whether the other nodes of its datacenter need `node` for LOCAL_QUORUM, and need another
+// datacenter for the metadata quorum. If only they start, nothing could end a suspension.
+bool is_needed_without_voters(const cluster::ClusterMetadata& metadata,
+                              const std::vector<NodeId>& voters, const cluster::NodeInfo& node) {
+  const auto is_local = [&](NodeId id) {
+    return id < metadata.get_nodes().size() && metadata.get_node(id).datacenter == node.datacenter;
+  };
+  const auto is_local_peer = [&](const cluster::NodeInfo& peer) {
+    return peer.id != node.id && peer.is_participant() && is_local(peer.id);
+  };
+  if (is_quorum(std::ranges::count_if(voters, is_local), voters.size()) ||
+      std::ranges::none_of(metadata.get_nodes(), is_local_peer)) {
+    return false;
+  }
+  return std::ranges::any_of(metadata.get_schema().keyspaces, [&](const auto& entry) {
+    const ReplicationSettings& settings = entry.second->replication;
+    if (entry.second->tables.empty() ||
+        settings.strategy != ReplicationStrategy::network_topology) {
+      return false;
+    }
+    const uint32_t factor = settings.get_datacenter_factor(node.datacenter);
+    return factor != 0 && !is_quorum(factor - 1, factor);
+  });
+}
+
 }  // namespace
 
 bool is_local_node_suspended(const cluster::ClusterMetadata& metadata) {
@@ -86,7 +112,7 @@ Task<Result<>> SuspensionManager::resume_local_node() {
   if (co_await get_log_commit_duration() > kMaxResumptionCommitDuration) {
     co_return make_error(ErrorCode::not_ready, "the commit log is stalled");
   }
-  if (!is_placement_unchanged(*metadata)) {
+  if (!is_placement_unchanged(metadata->get_topology(), metadata->get_local_node_id())) {
     CO_RETURN_IF_ERROR(co_await participant_.prepare_resumption(metadata));
     // A read that was planned with an outdated placement must expire while the peers refuse it.
     if (is_started_) co_await sleep_for(read_timeout_);
@@ -97,14 +123,49 @@ Task<Result<>> SuspensionManager::resume_local_node() {
   co_return Result<>();
 }
 
+Task<> SuspensionManager::prepare_stop() {
+  stop_resumptions_.spawn(resume_drained_nodes());
+  co_await stop_resumptions_.wait_until(get_monotonic_time() + kStopResumptionTimeout);
+}
+
+// The first node of a cluster's stop looks like a planned reboot, and is suspended. Its own
+// resumption would be the same entry of the log, since it has missed no transition.
+Task<> SuspensionManager::resume_drained_nodes() {
+  cluster::ClusterService& cluster = context_.get_cluster();
+  const auto metadata = context_.get_metadata();
+  const cluster::Topology& topology = metadata->get_topology();
+  std::vector<NodeId> drained_nodes;
+  for (const auto& [id, up_time] : last_up_times_) {
+    if (topology.nodes[id].is_participant() && cluster.has_announced_stop(id) &&
+        get_monotonic_time() - up_time < kClusterStopSuspensionDelay) {
+      drained_nodes.push_back(id);
+    }
+  }
+  if (drained_nodes.size() < kMinClusterStopDrainCount ||
+      !is_feature_enabled(metadata->get_schema(), Feature::blocking_suspensions)) {
+    co_return;
+  }
+  for (const NodeId id : drained_nodes) {
+    if (topology.is_active(id) || !is_placement_unchanged(topology, id)) continue;
+    if (co_await cluster.change_topology(cluster::ResumeNode{id, topology.placement_epoch})) {
+      log_info("ended the suspension of {}, because the cluster may be stopping",
+               context_.format_node(id));
+    }
+  }
+}
+
 Task<> SuspensionManager::run_loop() {
   while (true) {
     co_await sleep_for(kPollPeriod);
     const auto consensus = co_await context_.get_cluster().get_consensus_status();
     const auto metadata = context_.get_metadata();
+    for (const cluster::NodeInfo& node : metadata->get_nodes()) {
+      if (context_.get_cluster().is_node_up(node.id))
+        last_up_times_[node.id] = get_monotonic_time();
+    }
     const bool can_suspend = can_suspend_nodes(*metadata);
     if (can_suspend && consensus.leader == metadata->get_local_node_id()) {
-      co_await suspend_down_nodes();
+      co_await suspend_down_nodes(consensus.voters);
     } else {
       down_times_.clear();
     }
@@ -112,7 +173,7 @@ Task<> SuspensionManager::run_loop() {
   }
 }
 
-Task<> SuspensionManager::suspend_down_nodes() {
+Task<> SuspensionManager::suspend_down_nodes(std::vector<NodeId> voters) {
   cluster::ClusterService& cluster = context_.get_cluster();
   const auto metadata = context_.get_metadata();
   const MonotonicTime now = get_monotonic_time();
@@ -131,7 +192,9 @@ Task<> SuspensionManager::suspend_down_nodes() {
       absent_count > 1 ||
       !is_feature_enabled(metadata->get_schema(), Feature::blocking_suspensions);
   for (const auto& [id, down_time] : down_times_) {
-    const bool is_delayed = delays_drained_nodes && cluster.has_announced_stop(id);
+    const bool is_delayed = cluster.has_announced_stop(id) &&
+                            (delays_drained_nodes ||
+                             is_needed_without_voters(*metadata, voters, metadata->get_node(id)));
     if (now - down_time >= (is_delayed ? kClusterStopSuspensionDelay : kSuspensionDelay)) {
       suspension.nodes.push_back(id);
     }

@@ -22,6 +22,10 @@ class SuspensionTest : public SafetyFixture {
     });
     machines_[index]->kill_process();
   }
+  void terminate_process(size_t index) {
+    machines_[index]->send_termination_signal();
+    ASSERT_TRUE(simulation_.run_until([&] { return !machines_[index]->is_running(); }, 1min));
+  }
   void expect_wait_after_reboot(size_t index) {
     simulation_.run_for(1min);
     machines_[index]->cut_power();
@@ -207,7 +211,7 @@ TEST_F(SuspensionTest, KnownIssueNodeRebootsBesideTwoDrainedVoters) {
   expect_wait_after_reboot(1);
 }
 
-TEST_F(SuspensionTest, KnownIssueDatacenterWithTwoReplicasStartsWithoutMostVoters) {
+TEST_F(SuspensionTest, DatacenterWithTwoReplicasStartsWithoutMostVoters) {
   start_datacenters(3, 2, make_settings(3, 2));
   write_all_keys(1);
   simulation_.run_for(5s);
@@ -217,8 +221,57 @@ TEST_F(SuspensionTest, KnownIssueDatacenterWithTwoReplicasStartsWithoutMostVoter
   }
   for (const size_t index : {3, 4}) start_node(index);
   simulation_.run_for(40s);
+  EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::local_quorum, 1), 0);
+}
+
+TEST_F(SuspensionTest, KnownIssueDatacenterStartsWithoutMostVotersAfterALongStop) {
+  start_datacenters(3, 2, make_settings(3, 2));
+  write_all_keys(1);
+  simulation_.run_for(5s);
+  for (const size_t index : {4, 3, 2, 1, 0}) {
+    terminate_process(index);
+    simulation_.run_for(index == 4 ? 6min : 20s);
+  }
+  for (const size_t index : {3, 4}) start_node(index);
+  simulation_.run_for(40s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failed_reads(3, ConsistencyLevel::local_quorum, 1), 0),
                           "count_failed_reads");
+}
+
+TEST_F(SuspensionTest, FirstStoppedNodeServesWithoutMostVoters) {
+  start_datacenters(4, 3, make_settings(3, 3));
+  write_all_keys(1);
+  simulation_.run_for(5s);
+  terminate_process(6);
+  ASSERT_TRUE(wait_for_suspension_count(1, 20s));
+  write_all_keys(2);
+  for (const size_t index : {5, 4, 3, 2, 1, 0}) {
+    simulation_.run_for(20s);
+    terminate_process(index);
+  }
+  for (const size_t index : {4, 5, 6}) start_node(index);
+  simulation_.run_for(40s);
+  ASSERT_TRUE(has_recovered(6));
+  EXPECT_EQ(count_failed_reads(6, ConsistencyLevel::local_quorum, 2), 0);
+}
+
+TEST_F(SuspensionTest, OneFurtherDrainKeepsASuspension) {
+  start_nodes(5);
+  terminate_process(4);
+  ASSERT_TRUE(wait_for_suspension_count(1, 20s));
+  simulation_.run_for(10s);
+  terminate_process(3);
+  machines_[3]->cut_power();
+  start_node(3);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(3));
+}
+
+TEST_F(SuspensionTest, FurtherDrainsKeepTheSuspensionOfALongOutage) {
+  start_nodes(7);
+  terminate_process(6);
+  simulation_.run_for(6min);
+  for (const size_t index : {5, 4, 3}) terminate_process(index);
+  EXPECT_THAT(get_topology().suspensions, testing::SizeIs(1));
 }
 
 // The joining node cannot copy its ranges from nodes 1 and 4, which stalls the transition.
