@@ -19,3 +19,6 @@ arrives only with it, which needs parts that return their keys one by one. At mo
 
 **Tests.** `MultiReadTest.LateKeyOmitsNoLargePartition`, and `test_late_key_omits_no_large_partition`, whose case of 1.2 MB is an expected failure.
 `PartialResultHasNoPartOfAPartition` no longer had a timeout that omits its partition, so it now starts at 1 ms instead of 5 ms, and also covers 1.2 MB.
+
+The original case on four processes held in 10 of 11 runs, and in none of 9 without the fix. In the other run, and in one of those 9, even its small healthy key was omitted.
+The machine was overloaded, and the cause is unknown.

@@ -22,4 +22,4 @@ Simulated time to lower the factor from 3 to 2, on four nodes with 100 empty tab
 **Open.** A join in the first network takes 74 s. Its spans differ unless they are empty, so a probe would help only empty tables, and was not added.
 A fix needs one request that copies several small spans. The repair after a resumption still compares one span at a time.
 
-**Tests.** `SlowNetworkTest.*ReductionOfTheFactor`. `KnownIssueDelayedMessagesProlongAJoin` is an expected failure.
+**Tests.** `SlowNetworkTest.*ReductionOfTheFactor*`. If every probe reports equality, the one with differing spans fails, and so does `SuspendedGainerTest.HandoverRepairsTheRowsOfAnEarlierCopy`. `KnownIssueDelayedMessagesProlongAJoin` is an expected failure.

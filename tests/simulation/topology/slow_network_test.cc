@@ -37,6 +37,24 @@ TEST_F(SlowNetworkTest, SlowLinksDoNotProlongAReductionOfTheFactor) {
   expect_fast_reduction_of_factor({.min_latency = 40ms, .max_latency = 50ms});
 }
 
+TEST_F(SlowNetworkTest, ReductionOfTheFactorCopiesTheSmallSpansThatDiffer) {
+  constexpr int kChangedKeyCount = 30;
+  for (int key = 0; key < kChangedKeyCount; ++key) {
+    size_t index = key % machines_.size();
+    if (!is_replica(index, std::to_string(key))) index = (index + 1) % machines_.size();
+    write_to_store(index, std::to_string(key), make_partition(key, 2));
+  }
+  ASSERT_OK(alter_replication({.replication_factor = 2}));
+  wait_for_transition();
+  for (int key = 0; key < kChangedKeyCount; ++key) {
+    for (size_t index = 0; index < machines_.size(); ++index) {
+      if (!is_replica(index, std::to_string(key))) continue;
+      EXPECT_TRUE(read_from_store(index, std::to_string(key)) == make_partition(key, 2))
+          << "node " << index << ", key " << key;
+    }
+  }
+}
+
 // A hash cannot replace a copy, which takes two round trips for each range and table.
 TEST_F(SlowNetworkTest, KnownIssueDelayedMessagesProlongAJoin) {
   simulation_.set_network_options({.spike_probability = 0.2, .max_spike = 50ms});
