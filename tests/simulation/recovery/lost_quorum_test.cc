@@ -85,6 +85,36 @@ TEST_F(LostQuorumTest, KnownIssueTwoOldImagesVerifyEachOther) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves_old_values), "serves_old_values");
 }
 
+TEST_F(LostQuorumTest, OlderImageOfAnIdleClusterIsDetected) {
+  simulation_.run_for(3s);
+  const SimulatedDisk::Snapshot older_image = machines_[1]->get_disk().take_snapshot();
+  simulation_.run_for(30s);
+  const SimulatedDisk::Snapshot newer_image = machines_[2]->get_disk().take_snapshot();
+  write_all_keys(3, 1);
+  restore_disk(1, older_image, /*keeps_position_file=*/false);
+  restore_disk(2, newer_image, /*keeps_position_file=*/false);
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  simulation_.run_for(60s);
+  EXPECT_GT(count_failed_reads(0, ConsistencyLevel::quorum, 2), 0);
+}
+
+TEST_F(LostQuorumTest, ClusterReturnsToImagesFromOnePauseOfItsWrites) {
+  start_node(0);
+  ASSERT_NO_FATAL_FAILURE(wait_for_recovery(0));
+  simulation_.run_for(20s);
+  std::vector<SimulatedDisk::Snapshot> images;
+  for (SimulatedMachine* machine : machines_) {
+    images.push_back(machine->get_disk().take_snapshot());
+    simulation_.run_for(15s);
+  }
+  for (size_t index = 0; index < images.size(); ++index) {
+    restore_disk(index, images[index], /*keeps_position_file=*/false);
+  }
+  for (size_t index = 0; index < images.size(); ++index) start_node(index);
+  simulation_.run_for(60s);
+  EXPECT_EQ(count_failed_reads(0, ConsistencyLevel::quorum, 2), 0);
+}
+
 // Node 2 reboots, and node 1, the only witness of its writes of version 3, starts with an empty
 // disk. No node can distinguish an old disk of node 2 from an intact one without those writes.
 class EmptyWitnessTest : public LostQuorumTest {
