@@ -32,4 +32,18 @@ need `confirm-disks`, which would make that assertion routine. The third replica
 | Members that share no range with the two observe them too | Not built. It needs a member outside the three that runs in between. Neighbors in other ranges already do that |
 | Clients remember the positions | Stock drivers cannot, and a new client has none |
 
-`LostQuorumTest.KnownIssueTwoOldImagesVerifyEachOther` is the expected failure.
+## Two images of an idle cluster (open)
+
+That argument does not cover images from different times without a write between them. The commit "Try positions that advance on an idle node" raised `gain_count` after 10 s without a write, and the next one removes that.
+
+| Simulated case | Without it | With it |
+|---|---|---|
+| Two images 30 s apart, then lost writes | Stale reads | The reads fail, which is right |
+| Two images of the same moment | Stale reads | Stale reads |
+| Writes are paused, all disks are imaged 15 s apart, and all return to those images | All reads succeed | **600 of 600 reads fail** |
+| The tests of `recovery_test` that existed before | Pass | **17 fail.** In the two that were examined, a rebooted peer waits for `confirm-disks` beside an image that is only older in time |
+
+The third row cannot be avoided: for the nodes it equals the first, with the third replica stopping at the time of its image. The trial is also unsafe as built, because an old disk that
+runs for a while raises its count past a gain that it lacks. A counter of its own would cure that, with a new disk format and message field, but leave the second and third rows.
+
+`LostQuorumTest.KnownIssueTwoOldImages*` are the expected failures, and `ClusterReturnsToImagesFromOnePauseOfItsWrites` is the third row.

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kObservationPeriod = 1s;
 // Peers take turns to be observed while neither they nor this node write.
 constexpr size_t kIdleObservationsPerPeriod = 4;
-// A node without writes advances its position after this many periods.
-constexpr size_t kIdlePeriodsPerAdvance = 10;
 constexpr Duration kObservationTimeout = 2s;
 // A peer counts as absent if no observation succeeds for this long after a failed one.
 constexpr Duration kAbsenceTimeout = 2s;
@@ -76,8 +74,6 @@ void Witness::start() {
 Task<> Witness::run_observation_loop() {
   MetadataEpoch neighbors_epoch;
   WaitGroup saves;
-  LogPositions last_log_positions;
-  size_t idle_period_count = 0;
   for (size_t period = 0;; ++period) {
     if (const auto metadata = context_.get_metadata(); metadata->get_epoch() != neighbors_epoch) {
       neighbors_ = list_replica_neighbors(*metadata);
@@ -93,11 +89,6 @@ Task<> Witness::run_observation_loop() {
     // positions are then outdated, so this wait must not cause decline_fence().
     const DiskPosition local_position = co_await context_.capture_position();
     const std::shared_ptr<const Cursors> cursors = co_await capture_cursors();
-    const bool is_idle = std::exchange(last_log_positions, local_position.log_positions) ==
-                             local_position.log_positions &&
-                         context_.are_all_ranges_verified() && context_.state.losses.empty();
-    idle_period_count = is_idle ? (idle_period_count + 1) % kIdlePeriodsPerAdvance : 0;
-    if (is_idle && idle_period_count == 0) ++context_.state.gain_count;
     std::set<NodeId> peers = neighbors_;
     std::set<NodeId> peers_with_copies;
     for (const auto& core_cursors : cursors->by_core) {

@@ -85,7 +85,7 @@ TEST_F(LostQuorumTest, KnownIssueTwoOldImagesVerifyEachOther) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves_old_values), "serves_old_values");
 }
 
-TEST_F(LostQuorumTest, OlderImageOfAnIdleClusterIsDetected) {
+TEST_F(LostQuorumTest, KnownIssueTwoOldImagesOfAnIdleClusterVerifyEachOther) {
   simulation_.run_for(3s);
   const SimulatedDisk::Snapshot older_image = machines_[1]->get_disk().take_snapshot();
   simulation_.run_for(30s);
@@ -95,7 +95,8 @@ TEST_F(LostQuorumTest, OlderImageOfAnIdleClusterIsDetected) {
   restore_disk(2, newer_image, /*keeps_position_file=*/false);
   for (const size_t index : {0, 1, 2}) start_node(index);
   simulation_.run_for(60s);
-  EXPECT_GT(count_failed_reads(0, ConsistencyLevel::quorum, 2), 0);
+  const bool serves_old_values = count_failed_reads(0, ConsistencyLevel::quorum, 2) == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves_old_values), "serves_old_values");
 }
 
 TEST_F(LostQuorumTest, ClusterReturnsToImagesFromOnePauseOfItsWrites) {
