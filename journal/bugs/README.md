@@ -134,6 +134,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [The C++ client counted the application's computation against a timeout](clients/premature-client-timeout.md)
 - [A late key makes a query omit a healthy large partition (partly open)](clients/late-key-omits-large-partition.md)
 - [One late key failed all keys of `execute_lookups`](clients/late-key-fails-all-keys.md)
+- [After one late key, a caller that computes between its bids lost all keys](clients/computation-counts-as-round-trip.md)
 - [`execute_lookups` kept using a cut-off node](clients/lookups-use-cut-off-node.md)
 - [A TTL started during the coordinator's pause](clients/ttl-starts-in-a-pause.md)
 
@@ -302,6 +303,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A copy raised its target's timestamp floor and could not finish](migration/copy-raises-floor.md)
 - [A copy to Cassandra duplicated lists after a timeout](migration/delayed-list-assignment.md)
 - [An import accepted another node's snapshot](migration/exchanged-snapshots.md)
+- [`migrate` crashed when it printed a key with a user type](migration/key-with-user-type-crashes.md)
 - [migrate compare succeeded without comparing](migration/finished-migration-checkpoint.md)
 - [An import deleted a value whose TTL a dual write had extended](migration/import-deletes-refreshed-value.md)
 - [An import kept one in 16 list elements of a conditional write](migration/import-of-conditional-lists.md)
@@ -348,6 +350,9 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [The peer of a closed connection could stay blocked in a write for 107 s](overload/close-with-full-window.md)
 - [Closed loops were shed beside an open loop](overload/closed-loop-shed-beside-open-loop.md)
 - [The client limited a closed loop whose requests were hedged](overload/closed-loop-limited-by-abandoned-requests.md)
+- [After late results, the client rejected most lookups of a sequential caller for ever](overload/limit-never-ends-for-bursts.md)
+- [The client rejected a pool of scanners that started one after another](overload/limit-rejects-starting-pool.md)
+- [A closed loop on a congested link timed out, because its lookups were reordered](overload/growing-closed-loop-is-reordered.md)
 - [Concurrent IN queries exhausted the memory](overload/concurrent-in-reads.md)
 - [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)
 - [Key products and unexpectedly large partitions exhausted the memory](overload/underestimated-requests.md)

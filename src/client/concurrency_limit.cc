@@ -44,6 +44,10 @@ constexpr size_t kMinRejectionsPerCallCountChange = 16;
 constexpr size_t kMaxAdmissionsPerRejection = 32;
 // An open loop has several times this share of a period's rejections in the probe.
 constexpr size_t kMaxRejectionsPerProbeRejection = 256;
+// Delayed rejections raise the calls of an open loop above their peak, which the limit bounds.
+constexpr size_t kMinDelayedRejectionCount = 8;
+constexpr int kMinRejectionDelayFactor = 2;
+constexpr Duration kPeakDuration = 2 * kProbeDuration;
 // A caller that retries at once must not keep its thread from receiving responses.
 constexpr Duration kMinRejectionDelay = 200us;
 
@@ -72,6 +76,18 @@ bool ConcurrencyLimit::Probe::has_constant_call_count(size_t final_count) const 
          change < rejection_count / kMinRejectionsPerCallCountChange;
 }
 
+void ConcurrencyLimit::record_call_count(size_t session_call_count, MonotonicTime now) {
+  Period& period = state_->period;
+  const Duration remaining = period.end_time - now;
+  if (remaining > kProbeDuration + kPeakDuration) return;
+  if (remaining > kProbeDuration) {
+    period.peak_call_count = std::max(period.peak_call_count, session_call_count);
+  } else {
+    period.probe_peak_call_count = std::max(period.probe_peak_call_count, session_call_count);
+    period.probe_min_call_count = std::min(period.probe_min_call_count, session_call_count);
+  }
+}
+
 // All limits of a session probe at the same times, or one would release calls during the probe of
 // another.
 void ConcurrencyLimit::schedule_period_end(MonotonicTime now) {
@@ -88,11 +104,18 @@ bool ConcurrencyLimit::end_period(size_t session_call_count, MonotonicTime now) 
   if (!is_active(now)) return false;
   const Probe probe = std::exchange(period.probe, {});
   if (period.admission_count + period.rejection_count < kMinPeriodRequestCount) {
+    period = {.admission_count = period.admission_count, .rejection_count = period.rejection_count};
     schedule_period_end(now);
     return true;
   }
   if (period.rejection_count * kMaxAdmissionsPerRejection <= period.admission_count) return false;
   if (probe.has_constant_call_count(session_call_count)) return false;
+  // The calls of a closed loop that sends bursts are not constant, but their peak is.
+  if (period.delayed_rejection_count >= kMinDelayedRejectionCount &&
+      period.probe_peak_call_count <= period.peak_call_count &&
+      period.probe_min_call_count < period.peak_call_count / 2) {
+    return false;
+  }
   if (probe.rejection_count >= period.rejection_count / kMaxRejectionsPerProbeRejection) {
     period = {};
     schedule_period_end(now);
@@ -115,6 +138,7 @@ std::optional<MonotonicTime> ConcurrencyLimit::check_admission(size_t in_flight_
     state_.reset();
     return std::nullopt;
   }
+  record_call_count(session_call_count, now);
   const bool is_within_limit =
       static_cast<double>(in_flight_count) + get_random().draw_fraction() < state_->limit;
   // Requests to a silent server never end, and without results nothing would change the limit.
@@ -135,6 +159,8 @@ std::optional<MonotonicTime> ConcurrencyLimit::check_admission(size_t in_flight_
   if (remaining <= kProbeDuration / 2 && period.probe.rejection_count++ == 0) {
     period.probe.session_call_count = session_call_count;
   }
+  period.delayed_rejection_count +=
+      std::min(timeout, kProbeDuration) >= kMinRejectionDelayFactor * state_->target_latency;
   period.probe.has_short_timeout |= timeout < kProbeDuration;
   // If all were reported at `end_time`, they would delay the responses of that moment.
   return now + kProbeDuration;

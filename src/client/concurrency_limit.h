@@ -64,6 +64,12 @@ class ConcurrencyLimit {
     size_t admission_count = 0;
     size_t rejection_count = 0;
     Probe probe{};
+    // Of the session's calls, just before the probe and during it.
+    size_t peak_call_count = 0;
+    size_t probe_peak_call_count = 0;
+    size_t probe_min_call_count = SIZE_MAX;
+    // Of the rejections in the whole probe, if they were delayed for several target latencies.
+    size_t delayed_rejection_count = 0;
   };
 
   struct State {
@@ -86,6 +92,7 @@ class ConcurrencyLimit {
     MonotonicTime expiry_time{};  // Before `end_time` if the session is idle.
   };
 
+  void record_call_count(size_t session_call_count, MonotonicTime now);
   void schedule_period_end(MonotonicTime now);
   // Returns whether the limit is still needed.
   bool end_period(size_t session_call_count, MonotonicTime now);

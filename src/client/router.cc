@@ -14,6 +14,8 @@ constexpr Duration kRefreshInterval = 60s;
 constexpr Duration kMaxInputPollAge = 1s;
 constexpr Duration kInputPollDelay = 2ms;
 constexpr Duration kMinRoundTripInterval = 100ms;
+constexpr Duration kRoundTripPollInterval = 250us;
+constexpr int kMaxRoundTripProbeCount = 8;
 constexpr size_t kMaxRouteSize = 3;
 // A write waits for a disk sync, and a duplicate costs more than that of a read.
 constexpr int kWriteHedgeFactor = 4;
@@ -213,9 +215,17 @@ void Router::refresh_round_trip() {
   maintenance_.spawn(measure_round_trip());
 }
 
+// The application often computes just after the call that has asked for the measurement.
+Task<> Router::measure_round_trip() {
+  for (int count = 0; count < kMaxRoundTripProbeCount; ++count) {
+    if (co_await probe_round_trip()) break;
+  }
+  next_round_trip_time_ = get_monotonic_time() + kMinRoundTripInterval;
+}
+
 // The latency of a query includes its execution. Only the first response counts, so that one slow
 // node does not raise the result.
-Task<> Router::measure_round_trip() {
+Task<bool> Router::probe_round_trip() {
   ByteBuffer frame;
   protocol::append_options_frame(frame, 0);
   const Route route = select_route({}, static_cast<Token>(get_random()()), RequestClass::other);
@@ -224,12 +234,20 @@ Task<> Router::measure_round_trip() {
   const MonotonicTime start_time = get_monotonic_time();
   for (const auto& connection : route)
     connection->send_request(frame, probes.emplace_back(completion));
-  co_await completion.wait_until(start_time + options_.connect_timeout);
+  Duration elapsed{};
+  Duration unpolled_duration{};
+  for (bool is_complete = false; !is_complete && elapsed < options_.connect_timeout;) {
+    is_complete = co_await completion.wait_until(start_time + elapsed + kRoundTripPollInterval);
+    const Duration interval = get_monotonic_time() - start_time - elapsed;
+    if (interval > 2 * kRoundTripPollInterval) unpolled_duration += interval;
+    elapsed += interval;
+  }
+  if (unpolled_duration > elapsed / 4) co_return false;
   for (PendingRequest& probe : probes) {
     const std::optional<Result<Response>> outcome = probe.take_outcome();
-    if (outcome && outcome->has_value()) round_trip_ = get_monotonic_time() - start_time;
+    if (outcome && outcome->has_value()) round_trip_ = elapsed;
   }
-  next_round_trip_time_ = get_monotonic_time() + kMinRoundTripInterval;
+  co_return true;
 }
 
 void Router::spread_reads(Token token) {

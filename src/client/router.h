@@ -69,6 +69,8 @@ class Router {
   void handle_event(const protocol::ServerEvent& event);
   Task<> maintain_connections();
   Task<> measure_round_trip();
+  // Returns false, and discards the result, if the thread did not poll for over a quarter of it.
+  Task<bool> probe_round_trip();
 
   const SessionOptions& options_;
   std::shared_ptr<Connector> connector_;

@@ -8,10 +8,14 @@ namespace {
 // Nine of ten lookups then take less than 2 ms.
 constexpr Duration kLookupTargetLatency = 1200us;
 
-// Lookups that take about the target latency even on an idle core would keep the limit active.
-constexpr Duration kMaxLookupLimitDuration = 10s;
+// Requests that take about the target latency even on an idle path would keep a limit active.
+constexpr Duration kMaxLimitDuration = 10s;
 
 constexpr Duration kMaxEvidenceAge = 1s;
+
+// A pool of callers that start one after another looks like a growing queue. An open loop soon has
+// more calls than this, or a latency near its timeout.
+constexpr size_t kMaxPoolCallCount = 64;
 
 constexpr Duration kMinRateInterval = 50ms;
 constexpr size_t kMinRateResultCount = 8;
@@ -19,9 +23,12 @@ constexpr size_t kMinRateResultCount = 8;
 // A network that is near its capacity still serves every request, with queues of hundreds of
 // milliseconds. So a queue is an overload only if it takes a large share of the timeout. That share
 // is larger for writes, so that reads are shed first and a bulk load waits.
-Duration get_min_overload_latency(RequestKind kind, Duration timeout) {
-  if (kind == RequestKind::write) return std::clamp<Duration>(timeout / 4 * 3, 100ms, 5s);
-  return std::clamp<Duration>(timeout / 2, 20ms, 500ms);
+Duration get_min_overload_latency(RequestKind kind, Duration timeout, size_t session_call_count) {
+  const bool is_write = kind == RequestKind::write;
+  const Duration latency =
+      is_write ? std::max<Duration>(timeout / 4 * 3, 100ms) : std::max<Duration>(timeout / 2, 20ms);
+  if (session_call_count <= kMaxPoolCallCount) return latency;
+  return std::min<Duration>(latency, is_write ? 5s : 500ms);
 }
 
 }  // namespace
@@ -53,7 +60,8 @@ bool PathThrottle::matches_shared_evidence(Duration min_overload_latency, Monoto
 void PathThrottle::start_limit(Duration min_overload_latency, double results_per_second,
                                MonotonicTime now) {
   const Duration target = std::min(min_overload_latency, timeout_) / 2;
-  limit_.start(std::max(target, kLookupTargetLatency), results_per_second, now);
+  limit_.start(std::max(target, kLookupTargetLatency), results_per_second, now,
+               now + kMaxLimitDuration);
   start_time_ = now;
 }
 
@@ -63,7 +71,8 @@ std::optional<MonotonicTime> PathThrottle::check_admission(RequestKind kind, Dur
   timeout_ = timeout;
   session_call_count_ = session_call_count;
   if (shared_evidence_) {
-    const Duration min_overload_latency = get_min_overload_latency(kind, timeout);
+    const Duration min_overload_latency =
+        get_min_overload_latency(kind, timeout, session_call_count);
     if (matches_shared_evidence(min_overload_latency, now)) {
       start_limit(min_overload_latency, shared_evidence_->results_per_second, now);
     }
@@ -77,7 +86,7 @@ void PathThrottle::record_result(RequestKind kind, MonotonicTime send_time, Mono
   const QueueGrowthDetector::Observation observation{
       .latency = now - send_time,
       .timeout = timeout_,
-      .min_overload_latency = get_min_overload_latency(kind, timeout_),
+      .min_overload_latency = get_min_overload_latency(kind, timeout_, session_call_count_),
       .in_flight_count = in_flight_count_,
       .session_call_count = session_call_count_};
   if (const std::optional<double> rate = detector_.record_result(observation, now)) {
@@ -128,8 +137,7 @@ void CoreThrottle::record_outcome(LimitKey key, Outcome outcome, MonotonicTime s
   // that are first would end the rejections for the others.
   if (outcome == Outcome::shed && min_latency_ < kLookupTargetLatency &&
       !lookup_limit_.is_active(now)) {
-    lookup_limit_.start(kLookupTargetLatency, results_per_second_, now,
-                        now + kMaxLookupLimitDuration);
+    lookup_limit_.start(kLookupTargetLatency, results_per_second_, now, now + kMaxLimitDuration);
   }
 }
 

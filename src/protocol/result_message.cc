@@ -83,7 +83,7 @@ CqlType read_type(ByteReader& reader) {
   if (header.id == kCustomType) return {TypeKind::blob};
   CqlType type{static_cast<TypeKind>(header.id)};
   for (size_t index = 0; index < header.argument_count; ++index) {
-    if (header.id == kUserDefinedType) read_string(reader);
+    if (header.id == kUserDefinedType) type.field_names.emplace_back(read_string(reader));
     type.parameters.push_back(read_type(reader));
   }
   return type;

@@ -160,6 +160,15 @@ def test_compare_checks_each_element_of_a_list(
     assert result.returncode == 1 and f'{{"p": 1}}: different {difference} of l' in result.stdout
 
 
+def test_compare_prints_a_key_with_a_user_type(session: Session, tmp_path: Path) -> None:
+    session.execute("CREATE TYPE point (x int, label text)")
+    for table in ("old", "new"):
+        session.execute(f"CREATE TABLE {table} (p frozen<list<frozen<point>>> PRIMARY KEY, v int)")
+    session.execute("INSERT INTO old (p, v) VALUES ([{x: 1, label: 'a'}], 1)")
+    result = run_migrate(session, "compare", tmp_path)
+    assert result.returncode == 1 and '{"p": [{"x": 1, "label": "a"}]}' in result.stdout
+
+
 def test_copy_names_every_unwritable_row_before_its_first_write(
     session: Session, tmp_path: Path
 ) -> None:

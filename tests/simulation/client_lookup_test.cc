@@ -127,6 +127,23 @@ TEST_F(ClientLookupTest, HedgeEndsWithinTheRemainingTime) {
   EXPECT_EQ(count_calls_that_lose_prompt_keys(), 0);
 }
 
+TEST_F(ClientLookupTest, ComputationAfterALateKeyIsNoRoundTrip) {
+  for (size_t source = 0; source < kNodeCount; ++source) {
+    for (size_t target = 0; target < kNodeCount; ++target) {
+      if (source == target) continue;
+      simulation.set_link_delay(cluster.get_machine(source), cluster.get_machine(target), 4ms);
+    }
+  }
+  simulation.run_for(10s);
+  ASSERT_THAT(list_failed_keys({.timeout = 4ms}), testing::Not(testing::IsEmpty()));
+  for (int count = 0; count < kCallCount; ++count) {
+    client.pause_process();
+    simulation.run_for(30ms);
+    client.resume_process();
+    ASSERT_THAT(list_failed_keys({.timeout = 30ms}), testing::IsEmpty());
+  }
+}
+
 // The first call shows the client that the round trip has grown.
 TEST_F(ClientLookupTest, LateKeyFailsNoOtherOverALongRoundTrip) {
   for (size_t node = 0; node < kNodeCount; ++node) {

@@ -32,9 +32,15 @@ constexpr size_t kMinBackloggedBytes = 128_KiB;
 // connections. So a backlog counts as unbounded only above this multiple of it and this minimum.
 constexpr size_t kUnboundedBacklogFactor = 2;
 constexpr size_t kMinUnboundedBacklog = 64;
+// One that has grown more slowly than this must also have reached kMaxOrderedDelay.
+constexpr size_t kMaxResponsesPerAddedRequest = 4;
 // The rule applies to a smaller backlog for this long after each new peak. An open loop with ten
 // arrivals a second on a connection often has no new peak for over 1 s.
 constexpr Duration kGrowthTimeout = 3s;
+// A closed loop whose callers start one after another has new peaks too, and reordering starves its
+// oldest lookups. So a smaller backlog stays in order until they are near the shortest default
+// timeout of a driver, which is 2 s.
+constexpr Duration kMaxOrderedDelay = 1500ms;
 
 size_t get_waiting_bytes(const AdmissionQueue::Request& request) {
   return sizeof(request) + request.body.capacity();
@@ -60,6 +66,7 @@ struct LookupThrottle::Congestion {
   size_t peak_backlog = 0;
   std::optional<MonotonicTime> last_growth_time;
   bool is_backlog_unbounded = false;
+  size_t total_acknowledged_count = 0;
   // Of the last sample, and since then.
   size_t sampled_backlog = 0;
   size_t acknowledged_count = 0;
@@ -152,8 +159,11 @@ void LookupThrottle::poll_socket() {
     if (socket_.get_unsent_bytes() < kMinBackloggedBytes) {
       congestion.last_growth_time = get_cached_time();
       congestion.is_backlog_unbounded |=
-          backlog >
-          std::max(kUnboundedBacklogFactor * congestion.initial_backlog, kMinUnboundedBacklog);
+          backlog > std::max(kUnboundedBacklogFactor * congestion.initial_backlog,
+                             kMinUnboundedBacklog) &&
+          ((backlog - congestion.initial_backlog) * kMaxResponsesPerAddedRequest >=
+               congestion.total_acknowledged_count ||
+           is_ordered_queue_late());
     }
   }
   serve_queue();
@@ -170,6 +180,7 @@ void LookupThrottle::update_window(const OutputDelivery& delivery) {
     const auto [end_offset, count, release_time] = responses.front();
     congestion.unacknowledged_count -= count;
     congestion.acknowledged_count += count;
+    congestion.total_acknowledged_count += count;
     if (!release_time) continue;
     if (const Duration delay = get_cached_time() - *release_time; delay > target_delay) {
       const double step = std::max(kWindowStep, 1 - to_seconds(target_delay) / to_seconds(delay));
@@ -189,6 +200,12 @@ LookupThrottle::Sample LookupThrottle::take_sample() {
   return {backlog, static_cast<int64_t>(backlog - previous_backlog), acknowledged_count};
 }
 
+bool LookupThrottle::is_ordered_queue_late() const {
+  const auto& lookups = congestion_->waiting_lookups;
+  return monitor_.is_memory_full() ||
+         (!lookups.empty() && get_cached_time() - lookups.front()->arrival_time > kMaxOrderedDelay);
+}
+
 void LookupThrottle::serve_queue() {
   Congestion& congestion = *congestion_;
   SheddingRule& rule = monitor_.get_rule();
@@ -196,7 +213,8 @@ void LookupThrottle::serve_queue() {
   const MonotonicTime now = get_cached_time();
   const bool is_growing =
       congestion.last_growth_time && now - *congestion.last_growth_time < kGrowthTimeout;
-  const bool is_rule_applied = rule.is_active() && (congestion.is_backlog_unbounded || is_growing);
+  const bool is_rule_applied = rule.is_active() && (congestion.is_backlog_unbounded ||
+                                                    (is_growing && is_ordered_queue_late()));
   while (
       is_rule_applied && rule.get_state() == SheddingRule::State::shedding && !lookups.empty() &&
       ((congestion.is_backlog_unbounded && now - lookups.front()->arrival_time > kMaxQueueDelay) ||

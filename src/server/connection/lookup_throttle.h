@@ -53,6 +53,8 @@ class LookupThrottle final : private CongestionMonitor::Connection {
   void end_congestion();
   void poll_socket();
   void update_window(const OutputDelivery& delivery);
+  // Whether the waiting lookups are near a timeout, or fill their memory.
+  bool is_ordered_queue_late() const;
   // Rejects the overdue lookups if the rule says so, and releases those that fit the window.
   void serve_queue();
   std::unique_ptr<Request> take_lookup(bool is_newest);

@@ -242,6 +242,20 @@ TEST_F(CongestedConnectionTest, SaturatingClosedLoopIsNotShed) {
   }
 }
 
+TEST_F(CongestedConnectionTest, GrowingClosedLoopIsServedInOrder) {
+  Client& client = add_client();
+  client.timeout = 2s;
+  limit_bandwidth(kLowBytesPerSecond / 2);
+  for (int concurrency = 3; concurrency <= 120; concurrency += 3) {
+    set_concurrency(client, concurrency);
+    run_period(500ms);
+    ASSERT_EQ(client.counts.get_failure_count(), 0);
+  }
+  EXPECT_GT(cluster.read_metric(0, "widecore_cql_congested_connections"), 0);
+  run_period(10s);
+  EXPECT_EQ(client.counts.get_failure_count(), 0);
+}
+
 TEST_F(CongestedConnectionTest, ClosedLoopIsNotShedAfterABurstOnItsConnection) {
   Client& client = add_client();
   client.timeout = 10s;

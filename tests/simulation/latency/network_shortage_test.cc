@@ -54,6 +54,13 @@ class NetworkShortageFixture : public testing::Test {
     start_closed_loop(concurrency, duration);
     return run_period(1, duration);
   }
+  // One caller waits for each burst of `request_count` lookups. Returns its counts.
+  std::shared_ptr<Counts> start_sequential_bursts(size_t request_count, Duration timeout) {
+    auto counts = std::make_shared<Counts>();
+    cluster_.get_client_machine().spawn_task(
+        [=, this] { return repeat_bursts(request_count, timeout, *counts); });
+    return counts;
+  }
   void send_burst(int request_count) {
     for (int index = 0; index < request_count; ++index) {
       cluster_.get_client_machine().spawn_task([this] { return send_request(); });
@@ -158,6 +165,23 @@ class NetworkShortageFixture : public testing::Test {
   Task<> repeat_requests(Duration duration) {
     const MonotonicTime end_time = get_monotonic_time() + duration;
     while (get_monotonic_time() < end_time) co_await send_request();
+  }
+
+  Task<> repeat_bursts(size_t request_count, Duration timeout, Counts& counts) {
+    std::deque<client::IntegerValue<int64_t>> ids;
+    std::deque<client::Value> keys;
+    std::vector<client::Lookup> lookups;
+    while (lookups.size() < request_count) {
+      keys.emplace_back(ids.emplace_back(static_cast<int64_t>(lookups.size()) % kKeyCount));
+      lookups.push_back({&lookup_, {&keys.back(), 1}});
+    }
+    while (true) {
+      for (const client::LookupResult& result :
+           co_await client::execute_lookups(*sessions_[0], lookups, {.timeout = timeout})) {
+        ++(result[0] ? counts.success_count : counts.failure_count);
+      }
+      co_await sleep_for(1ms);
+    }
   }
 
   Task<> send_request(Duration timeout = kClientTimeout) {
@@ -265,6 +289,37 @@ TEST_F(NetworkShortageTest, BurstsAreNotLimited) {
     send_burst(150);
   }
 }
+
+struct BurstCase {
+  Duration timeout;
+  Duration recovery_duration;
+};
+
+class SequentialBurstTest : public NetworkShortageTest,
+                            public testing::WithParamInterface<BurstCase> {};
+
+// One lookup takes nearly the target latency of a limit, and a burst most of the timeout.
+TEST_P(SequentialBurstTest, LimitEndsAfterLateResults) {
+  const Duration timeout = GetParam().timeout;
+  limit_bandwidth(100e3 / to_seconds(timeout));
+  delay_responses(timeout / 6);
+  const std::shared_ptr<Counts> counts = start_sequential_bursts(60, timeout);
+  run_period(1, 2s);
+  ASSERT_EQ(counts->failure_count, 0);
+  delay_responses(2 * timeout);
+  run_period(1, 20 * timeout);
+  delay_responses(timeout / 6);
+  run_period(1, GetParam().recovery_duration);
+  ASSERT_GT(counts->failure_count, 0);
+  *counts = {};
+  run_period(1, 5s);
+  EXPECT_GT(counts->success_count, 0);
+  EXPECT_EQ(counts->failure_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Timeouts, SequentialBurstTest,
+                         testing::Values(BurstCase{20ms, 2s}, BurstCase{50ms, 2s},
+                                         BurstCase{100ms, 2s}, BurstCase{300ms, 11s}));
 
 TEST_F(NetworkShortageTest, PausesCauseNoRejection) {
   run_period(1000, 1s);

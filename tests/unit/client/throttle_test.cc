@@ -40,5 +40,30 @@ TEST(PathThrottleTest, OverloadOfOneNodeLimitsOnlyNodesWithAnOldAndLongQueue) {
   });
 }
 
+// Returns whether the throttle starts a limit while the calls grow to `max_call_count`. Each call
+// adds 100 ms to the latency.
+bool starts_limit(size_t max_call_count, Duration timeout) {
+  Simulation simulation(1);
+  return simulation.run_task(simulation.add_machine({}), [&] {
+    PathThrottle throttle;
+    MonotonicTime now = MonotonicTime() + 1h;
+    for (size_t call_count = 1; call_count <= max_call_count; ++call_count) {
+      if (throttle.check_admission(RequestKind::query, timeout, call_count, now)) return true;
+      throttle.record_request();
+      for (int count = 0; count < 3; ++count, now += 100ms) {
+        throttle.record_result(RequestKind::query, now - call_count * 100ms, now);
+      }
+      if (throttle.is_active(now)) return true;
+    }
+    return false;
+  });
+}
+
+TEST(PathThrottleTest, SmallPoolOfCallersIsLimitedOnlyNearItsTimeout) {
+  EXPECT_FALSE(starts_limit(32, 10s));
+  EXPECT_TRUE(starts_limit(32, 2s));
+  EXPECT_TRUE(starts_limit(200, 60s));
+}
+
 }  // namespace
 }  // namespace widecore::client
