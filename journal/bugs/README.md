@@ -195,6 +195,8 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A restore into a rebuilt cluster hid new increments](counters/restore-into-rebuilt-cluster.md)
 - [One restore disabled the check for deletions in a counter table](counters/restore-skips-deletion-check.md)
 - [A restore returned a part of a counter batch](counters/restore-splits-batch.md)
+- [A deletion in one restored table hid the increments of another](counters/deletion-hides-other-source.md)
+- [The restore of a dropped counter column replaced later increments](counters/restored-column-shares-groups.md)
 - [A restored deletion removed later increments](counters/restored-deletion.md)
 - [A restore of a later snapshot added none of its increments](counters/restores-of-different-depths.md)
 - [A leader with a slow clock folded a part of a batch](counters/slow-leader-folds.md)

@@ -79,10 +79,24 @@ ByteBuffer extract_deletions(Bytes partition) {
        [](Liveness) { return Liveness(); }});
 }
 
+// Returns the deletions of `partition` that precede `limit`.
+ByteBuffer extract_deletions_before(Bytes partition, Timestamp limit) {
+  return transform_partition(
+      parse_partition(partition),
+      {[&](Cell& cell) { return cell.is_deleted && cell.liveness.timestamp < limit; },
+       [&](Tombstone tombstone) { return tombstone.timestamp < limit ? tombstone : Tombstone(); },
+       [](Liveness) { return Liveness(); }});
+}
+
 ByteBuffer merge_pair(Bytes first, Bytes second) {
   ByteBuffer merged;
   merge_partitions(std::array{first, second}, merged);
   return merged;
+}
+
+bool would_delete_totals(Bytes partition, Bytes deletions) {
+  return extract_totals(merge_pair(partition, deletions), false).view() !=
+         extract_totals(partition, false).view();
 }
 
 // Whether the timestamps would select another version of a cell than the values, which have its
@@ -148,6 +162,15 @@ Task<Result<bool>> search_partition(const BackupServices& services, const TableS
   }
 }
 
+// Returns whether `deletions` would remove a total of the partition `key` of `table`.
+Task<Result<bool>> search_deleted_totals(const BackupServices& services, const TableSchema& table,
+                                         Bytes key, Bytes deletions) {
+  if (parse_partition(deletions).is_empty()) co_return false;
+  const auto would_lose_totals = [&](Bytes page) { return would_delete_totals(page, deletions); };
+  auto [start, last] = find_changed_range(deletions);
+  co_return co_await search_partition(services, table, key, start, last, would_lose_totals);
+}
+
 // Returns whether `matches_part` is true for any part of a partition.
 Task<Result<bool>> search_table(const BackupServices& services, const TableSchema& table,
                                 PartPredicate matches_part) {
@@ -204,6 +227,19 @@ Task<Result<>> read_source_parts(const std::vector<Snapshot>& chain, TableId sou
   co_return Result<>();
 }
 
+// A snapshot without an origin may have increments of any time.
+Timestamp get_start_time(const SnapshotOrigin* origin) {
+  return origin != nullptr ? origin->start_microseconds : kCounterTimestampShift;
+}
+
+// Whether a column was dropped and added again between two snapshots of one table.
+bool has_replaced_column(const RestoredTable& restored, const TableSchema& source) {
+  return std::ranges::any_of(restored.source_columns, [&](const auto& entry) {
+    const ColumnSchema* column = source.find_column(entry.second.name);
+    return column != nullptr && column->id != entry.first;
+  });
+}
+
 // What the receipts record about the restores into one target.
 struct EarlierRestores {
   // No other source has restored data there, and this one has passed the check for nested restores.
@@ -213,6 +249,8 @@ struct EarlierRestores {
   bool had_own_data = false;           // Likewise.
   uint64_t other_receipts_hash = 0;
   Timestamp max_start_time = kMissingTimestamp;  // Of the backups with lowered timestamps.
+  // The same for those of other tables, or of other columns of the same names.
+  std::optional<Timestamp> max_other_start_time;
 };
 
 Task<Result<EarlierRestores>> collect_earlier_restores(const BackupServices& services,
@@ -239,7 +277,12 @@ Task<Result<EarlierRestores>> collect_earlier_restores(const BackupServices& ser
       if (origin) {
         restores.max_start_time = std::max(restores.max_start_time, origin->start_microseconds);
       }
-      if (compute_source_hash(origin, table.source_id) == source_hash) {
+      const bool is_same_source = compute_source_hash(origin, table.source_id) == source_hash;
+      if (!is_same_source || has_replaced_column(table, *target.source)) {
+        restores.max_other_start_time =
+            std::max(restores.max_other_start_time, std::optional(get_start_time(origin)));
+      }
+      if (is_same_source) {
         void_hashes.insert(table.counter_evidence.void_receipts_hash);
       } else {
         other_receipts.emplace(origin ? origin->compute_snapshot_id() : 0, table.source_id,
@@ -320,7 +363,99 @@ Task<Result<CounterEvidence>> check_target_sources(const BackupServices& service
       format_table_name(*target.table));
 }
 
+// A deletion that follows the start of the other source's snapshots may remove their increments.
+Task<Result<>> check_deletions_of_other_sources(const BackupServices& services,
+                                                RestoreLedger& ledger,
+                                                const std::vector<Snapshot>& chain,
+                                                const RestoreTarget& target,
+                                                ProgressCounter& progress) {
+  CO_ASSIGN_OR_RETURN(const EarlierRestores restores,
+                      co_await collect_earlier_restores(services, ledger, target));
+  if (!restores.max_other_start_time) co_return Result<>();
+  const TableSchema& table = *target.table;
+  const auto extract_stored_deletions = [&](Bytes page) {
+    return extract_deletions_before(page, get_start_time(target.origin) - kCounterTimestampShift);
+  };
+  const auto has_deletion = [&](Bytes page) {
+    return !parse_partition(extract_stored_deletions(page)).is_empty();
+  };
+  CO_ASSIGN_OR_RETURN(const bool has_stored_deletions,
+                      co_await search_table(services, table, has_deletion));
+  const auto inspect_part = [&](Bytes key, Bytes part) -> Task<Result<>> {
+    const ByteBuffer converted = target.converter.convert_partition(part, get_wall_seconds(), 0);
+    const ByteBuffer deletions = extract_deletions_before(
+        converted, *restores.max_other_start_time - kCounterTimestampShift);
+    CO_ASSIGN_OR_RETURN(bool is_hidden,
+                        co_await search_deleted_totals(services, table, key, deletions));
+    if (!is_hidden && has_stored_deletions) {
+      const ByteBuffer totals = extract_totals(converted, false);
+      const auto hides_totals = [&](Bytes page) {
+        return would_delete_totals(totals, extract_stored_deletions(page));
+      };
+      auto [start, last] = find_changed_range(totals);
+      CO_ASSIGN_OR_RETURN(
+          is_hidden, co_await search_partition(services, table, key, start, last, hides_totals));
+    }
+    if (!is_hidden) co_return Result<>();
+    co_return make_error(
+        ErrorCode::conflict,
+        "nothing was restored: counter table {} has data that was restored from another table, or "
+        "from the other side of a TRUNCATE or of the DROP of a column, and at token {} a deletion "
+        "in one of the two would hide increments of the other that may have followed it; restore "
+        "--into a new table, or accept that with --allow-purged-deletions",
+        format_table_name(table), compute_token(key));
+  };
+  co_return co_await read_source_parts(chain, target.source->table_id, progress, inspect_part);
+}
+
+// `target` is the snapshot's own table. Its present totals are no evidence, because a leader may
+// start a group below such a deletion until that is restored.
+Task<Result<>> check_deletions_of_dropped_columns(const std::vector<Snapshot>& chain,
+                                                  const RestoreTarget& target,
+                                                  ProgressCounter& progress) {
+  const TableSchema& table = *target.table;
+  std::set<ColumnId> added_ids;
+  for (const ColumnSchema& column : target.source->columns) {
+    const ColumnSchema* match = table.find_column(column.name);
+    if (!column.is_primary_key() && match != nullptr && match->id != column.id) {
+      added_ids.insert(match->id);
+    }
+  }
+  if (added_ids.empty()) co_return Result<>();
+  const auto inspect_part = [&](Bytes key, Bytes part) -> Task<Result<>> {
+    const ByteBuffer converted = target.converter.convert_partition(part, get_wall_seconds(), 0);
+    const ByteBuffer deletions = transform_partition(
+        parse_partition(converted),
+        {[&](Cell& cell) { return cell.is_deleted && added_ids.contains(cell.column_id); },
+         [](Tombstone) { return Tombstone(); }, [](Liveness) { return Liveness(); }});
+    if (parse_partition(deletions).is_empty()) co_return Result<>();
+    co_return make_error(
+        ErrorCode::conflict,
+        "nothing was restored: a column of counter table {} was dropped and added again, and at "
+        "token {} the snapshot has a deletion of it that could hide the later increments; restore "
+        "--into a new table, or use --allow-purged-deletions if the column gets no increment "
+        "between its addition and the end of the restore",
+        format_table_name(table), compute_token(key));
+  };
+  co_return co_await read_source_parts(chain, target.source->table_id, progress, inspect_part);
+}
+
 }  // namespace
+
+Task<Result<>> check_unrelated_deletions(BackupContext& context, RestoreLedger& ledger,
+                                         const std::vector<Snapshot>& chain,
+                                         const RestoreTargets& targets, ProgressCounter& progress) {
+  const BackupServices& services = context.get_services();
+  for (const auto& [source_id, target] : targets) {
+    if (target.converter.lowers_timestamps()) {
+      CO_RETURN_IF_ERROR(
+          co_await check_deletions_of_other_sources(services, ledger, chain, target, progress));
+    } else if (is_counter_table(*target.table) && source_id == target.table->table_id) {
+      CO_RETURN_IF_ERROR(co_await check_deletions_of_dropped_columns(chain, target, progress));
+    }
+  }
+  co_return Result<>();
+}
 
 Task<Result<>> check_undelivered_deletions(BackupContext& context,
                                            const std::vector<Snapshot>& chain,
@@ -341,15 +476,8 @@ Task<Result<>> check_undelivered_deletions(BackupContext& context,
       if (target.origin->is_caught_up_token(keyspace, token)) co_return Result<>();
       const ByteBuffer deletions =
           extract_deletions(target.converter.convert_partition(part, get_wall_seconds(), 0));
-      if (parse_partition(deletions).is_empty()) co_return Result<>();
-      const auto would_lose_totals = [&](Bytes page) {
-        return extract_totals(merge_pair(page, deletions), false).view() !=
-               extract_totals(page, false).view();
-      };
-      auto [start, last] = find_changed_range(deletions);
-      CO_ASSIGN_OR_RETURN(const bool is_found,
-                          co_await search_partition(context.get_services(), table, key, start, last,
-                                                    would_lose_totals));
+      CO_ASSIGN_OR_RETURN(const bool is_found, co_await search_deleted_totals(
+                                                   context.get_services(), table, key, deletions));
       if (!is_found) co_return Result<>();
       co_return make_error(
           ErrorCode::conflict,

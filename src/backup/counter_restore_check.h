@@ -24,6 +24,16 @@ Task<Result<>> check_undelivered_deletions(BackupContext& context,
                                            const RestoreTargets& targets,
                                            ProgressCounter& progress);
 
+// A group of increments is dated in the past, but above the deletions of its own table and column
+// only. So a restore must not bring it together with an earlier deletion of another source table,
+// or of a dropped column of the same name. Call it on core 0, with the CounterRestoreLocks of
+// `targets`. Errors: conflict: such a deletion would hide increments. Those of Coordinator::read()
+// and scan(),
+//         and of the files.
+Task<Result<>> check_unrelated_deletions(BackupContext& context, RestoreLedger& ledger,
+                                         const std::vector<Snapshot>& chain,
+                                         const RestoreTargets& targets, ProgressCounter& progress);
+
 // What a table of a backup has from earlier restores of other counter tables, in ascending order.
 enum class RestoredData : uint8_t {
   absent,

@@ -304,6 +304,8 @@ Task<Result<RestoreSummary>> restore_snapshot(BackupContext& context, RestoreLed
     CO_RETURN_IF_ERROR(co_await check_counter_deletions(context, ledger, manifest, targets));
     CO_RETURN_IF_ERROR(
         co_await check_undelivered_deletions(context, chain, targets, search_progress));
+    CO_RETURN_IF_ERROR(
+        co_await check_unrelated_deletions(context, ledger, chain, targets, search_progress));
   }
 
   CO_RETURN_IF_ERROR(

@@ -41,6 +41,13 @@ uint64_t add_to_hash(uint64_t hash, uint64_t value) {
   return compute_hash({bytes.data(), bytes.size()}, hash);
 }
 
+// A restore can move the cells of a dropped column to its successor, whose leader must not continue
+// their groups. So each column has its own owner.
+CounterWriter make_column_writer(CounterWriter writer, ColumnId column_id) {
+  writer.owner_id = add_to_hash(writer.owner_id, column_id);
+  return writer;
+}
+
 uint64_t compute_group_id(const CounterWriter& writer, Timestamp timestamp) {
   return add_to_hash(writer.owner_id, timestamp);
 }
@@ -407,7 +414,7 @@ Task<> CounterSet::select_timestamps(CounterWriter writer, TimestampBounds bound
   for (auto& [key, state] : counters_) {
     if (state.deltas.empty()) continue;
     state.group_timestamp =
-        find_own_timestamp(state.cells, writer, bounds)
+        find_own_timestamp(state.cells, make_column_writer(writer, key.second), bounds)
             .value_or(std::max({state.tombstone.timestamp + 1, bounds.min_new_group, start}));
     if (state.group_timestamp > bounds.max_settled) {
       for (const Delta& delta : state.deltas) {
@@ -505,7 +512,9 @@ Task<ByteBuffer> CounterSet::encode_totals(CounterWriter writer, TimestampBounds
       }
     }
     const size_t continued_count = shards.size();
-    if (!state.deltas.empty()) update_shards(state, writer, bounds.max_settled, shards);
+    if (!state.deltas.empty()) {
+      update_shards(state, make_column_writer(writer, key.second), bounds.max_settled, shards);
+    }
     if (shards.size() > continued_count) {
       shard_count += shards.size() - continued_count;
       max_grown_shard_count_ = std::max(max_grown_shard_count_, shard_count);
@@ -530,8 +539,10 @@ Task<ByteBuffer> CounterSet::encode_fold(CounterWriter writer) {
   for (auto& [key, state] : counters_) {
     const std::span<const Cell> cells = reconcile_cells(state.cells, state.tombstone);
     const Timestamp timestamp = state.group_timestamp;
-    const Group group = collect_group(cells, compute_group_id(writer, timestamp));
-    const Group raised_group = collect_group(cells, compute_raised_group_id(writer, timestamp));
+    const CounterWriter column_writer = make_column_writer(writer, key.second);
+    const Group group = collect_group(cells, compute_group_id(column_writer, timestamp));
+    const Group raised_group =
+        collect_group(cells, compute_raised_group_id(column_writer, timestamp));
     std::array bases{fold_group(group, state.fold_limit.generation),
                      fold_group(raised_group, state.fold_limit.raised_generation)};
     if (count_own_shards(group, writer, state.fold_limit.generation) == 0) bases[0].reset();

@@ -131,5 +131,108 @@ TEST_F(CounterRestoreTest, SnapshotIsNotCaughtUpIfItsOwnWritesMayBeUndelivered) 
   EXPECT_EQ(count_caught_up_ranges("last"), 0);
 }
 
+// No purge round passes the start of the lineage, so all new groups of a leader have one timestamp.
+class CounterGenerationTest : public BackupFixture {
+ protected:
+  void SetUp() override {
+    settings_.has_fast_purging = false;
+    BackupFixture::SetUp();
+    execute_queries({"CREATE TABLE ks.t (k int PRIMARY KEY, x counter, other counter)"});
+  }
+  void increment_counter(int delta, int count = 1) {
+    for (int index = 0; index < count; ++index) {
+      ASSERT_OK(send_query(fmt::format("UPDATE ks.t SET x += {} WHERE k = 1", delta)));
+    }
+  }
+  // Returns the name of the snapshot.
+  std::string truncate_table() {
+    const TableId table_id = get_metadata().get_schema().find_table("ks", "t")->table_id;
+    execute_queries({"TRUNCATE ks.t"});
+    simulation_.run_for(3s);
+    return fmt::format("dropped-ks-t-{}", table_id);
+  }
+  // Returns the snapshots of two generations. The first has 5 after a deletion, and the second 100.
+  std::array<std::string, 2> write_generations() {
+    increment_counter(1000);
+    execute_queries({"DELETE FROM ks.t WHERE k = 1"});
+    increment_counter(5);
+    const std::string first_name = truncate_table();
+    increment_counter(100);
+    return {first_name, truncate_table()};
+  }
+  void add_column_again() {
+    run_on_all_nodes("snapshot", {{"name", "backup"}});
+    execute_queries({"ALTER TABLE ks.t DROP x", "ALTER TABLE ks.t ADD x counter"});
+  }
+  void expect_refusal(const std::string& name, std::string_view reason) {
+    for (const size_t node : cluster_.list_active_nodes()) {
+      EXPECT_THAT(get_command_error(node, "restore", {{"name", name}}), HasSubstr(reason));
+    }
+  }
+  void expect_total(int total) {
+    EXPECT_THAT(select_rows("SELECT JSON x FROM ks.t"),
+                testing::ElementsAre(fmt::format("{{\"x\": {}}}", total)));
+  }
+};
+
+TEST_F(CounterGenerationTest, IncrementsThatARestoredDeletionWouldHideAreRefused) {
+  const auto [first_name, second_name] = write_generations();
+  run_on_all_nodes("restore", {{"name", first_name}});
+  expect_refusal(second_name, "restored from another table");
+  run_on_all_nodes("restore", {{"name", first_name}});
+  expect_total(5);
+}
+
+TEST_F(CounterGenerationTest, DeletionThatWouldHideRestoredIncrementsIsRefused) {
+  const auto [first_name, second_name] = write_generations();
+  run_on_all_nodes("restore", {{"name", second_name}});
+  expect_refusal(first_name, "restored from another table");
+  expect_total(100);
+}
+
+TEST_F(CounterGenerationTest, DeletionOfALaterGenerationRemovesTheEarlierIncrements) {
+  increment_counter(1000);
+  const std::string first_name = truncate_table();
+  execute_queries({"DELETE FROM ks.t WHERE k = 1", "DELETE FROM ks.t WHERE k = 2"});
+  increment_counter(5);
+  const std::string second_name = truncate_table();
+  for (const auto& names : {std::array{first_name, second_name}, {second_name, first_name}}) {
+    for (const std::string& name : names) run_on_all_nodes("restore", {{"name", name}});
+    expect_total(5);
+    truncate_table();
+  }
+}
+
+TEST_F(CounterGenerationTest, RestoreOfADroppedColumnKeepsItsLaterIncrements) {
+  increment_counter(1000, 10);
+  add_column_again();
+  increment_counter(1, 3);
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  expect_total(10003);
+  increment_counter(1, 20);
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  expect_total(10023);
+}
+
+TEST_F(CounterGenerationTest, LaterIncrementsHideNoRestoredTotalOfADroppedColumn) {
+  increment_counter(1000, 3);
+  add_column_again();
+  increment_counter(1, 10);
+  run_on_all_nodes("restore", {{"name", "backup"}});
+  expect_total(3010);
+}
+
+TEST_F(CounterGenerationTest, DeletionOfADroppedColumnThatWouldHideLaterIncrementsIsRefused) {
+  increment_counter(1000);
+  execute_queries({"DELETE x FROM ks.t WHERE k = 1"});
+  add_column_again();
+  increment_counter(1);
+  expect_refusal("backup", "added again");
+  expect_total(1);
+  run_on_all_nodes("restore", {{"name", truncate_table()}});
+  expect_refusal("backup", "restored from another table");
+  expect_total(1);
+}
+
 }  // namespace
 }  // namespace widecore::server
