@@ -57,3 +57,4 @@ With 512 MiB, the heap reached 490 to 520 MiB against a threshold of 487, and pa
 | That, with both thresholds lowered by 24 MiB, with 256 | 292 to 298 | The same cost |
 
 These were patches of a few lines in the temporary build, and none was kept. A fix probably needs a region of its own for large buffers, taken from the cache's share.
+That guess was wrong: [returning free pages](../bugs/overload/fragmentation-exceeds-memory-limit.md) fixed it.

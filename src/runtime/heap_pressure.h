@@ -20,6 +20,10 @@ size_t get_heap_budget_per_core();
 // shrink.
 int64_t measure_cache_headroom();
 
+// Completes once the process's resident memory is near its limit, and starts to return free memory
+// to the kernel. Returns the bytes that this core's caches must free. Requires a budget.
+Task<size_t> wait_for_resident_excess();
+
 // Whether work of unknown size must wait for other work to end. It costs a few nanoseconds, and
 // takes this core's allocations into account at once.
 bool is_heap_exhausted();

@@ -40,6 +40,7 @@ constexpr size_t kBorrowingStepDivisor = 64;
 constexpr size_t kMaxBorrowingDivisor = 2;
 constexpr Duration kHotKeySaveInterval = 2min;
 constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kShrinkingInterval = 1ms;
 
 // The division of StoreOptions::memory_bytes, and the sizes that follow from it.
 struct Budget {
@@ -146,6 +147,8 @@ struct Store::Components {
   Task<> replay_batch(const LogBatch& batch);
   Task<> run_write_loop();
   Task<> resize_cache();
+  Task<> evict_to_capacity();
+  Task<> run_cache_shrinking_loop();
   Task<> run_maintenance_loop();
   Task<> run_cache_compression_loop();
   Task<> remove_free_files() {
@@ -328,6 +331,11 @@ Task<> Store::Components::resize_cache() {
   const int64_t available = static_cast<int64_t>(cache.get_memory_bytes()) +
                             measure_cache_headroom() + std::min<int64_t>(memtable_excess, 0);
   cache.set_capacity(std::clamp(available, share / kMinCacheShareDivisor, share));
+  co_await evict_to_capacity();
+  tree->set_lent_resident_bytes(borrowed_bytes);
+}
+
+Task<> Store::Components::evict_to_capacity() {
   while (cache.is_over_capacity() || cache.needs_compaction()) {
     if (cache.is_over_capacity()) {
       cache.evict_partition();
@@ -336,7 +344,21 @@ Task<> Store::Components::resize_cache() {
     }
     co_await yield_if_needed();
   }
-  tree->set_lent_resident_bytes(borrowed_bytes);
+}
+
+// The next resize_cache() lets the cache grow again, because the allocator may have free memory
+// that is already resident.
+Task<> Store::Components::run_cache_shrinking_loop() {
+  const size_t min_bytes = budget.cache_and_index_bytes / kMinCacheShareDivisor;
+  while (true) {
+    const size_t excess_bytes = co_await wait_for_resident_excess();
+    if (const size_t size = cache.get_memory_bytes(); size > min_bytes) {
+      if (!cache.is_over_capacity())
+        cache.set_capacity(size - std::min(excess_bytes, size - min_bytes));
+      co_await evict_to_capacity();
+    }
+    co_await sleep_for(kShrinkingInterval);
+  }
 }
 
 Task<> Store::Components::run_maintenance_loop() {
@@ -418,6 +440,8 @@ Task<Result<std::unique_ptr<Store>>> Store::open(StoreOptions options) {
   components.register_metrics();
   spawn(SchedulingClass::write, components.run_write_loop());
   spawn(SchedulingClass::flush, components.run_maintenance_loop());
+  if (get_heap_budget_per_core() != 0)
+    spawn(SchedulingClass::system, components.run_cache_shrinking_loop());
   spawn(SchedulingClass::scan, components.run_cache_compression_loop());
   spawn(SchedulingClass::scan, components.cache_warmer.run_loop(kHotKeySaveInterval));
   co_return std::unique_ptr<Store>(new Store(components));

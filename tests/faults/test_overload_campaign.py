@@ -28,7 +28,6 @@ from faults.overload import (
 )
 from harness.cluster import ClusterOptions, LocalCluster, Node, wait_until
 from harness.frames import Opcode, RawConnection, make_query_frame
-from harness.known_issues import expect_failure
 from harness.memory import assert_memory_promise, check_peak_memory
 from harness.queries import connect_to_core
 from scenarios.throttling import throttle_link
@@ -188,7 +187,6 @@ def test_requests_stay_within_the_memory_limit_and_refusals_apply_nothing(
 
 
 @pytest.mark.usefixtures("private_namespaces")
-@expect_failure("large buffers do not fit into the memory that an evicting cache frees")
 def test_overload_beside_the_default_cache_stays_within_the_memory_limit(
     start_cluster: Callable[[ClusterOptions], LocalCluster],
 ) -> None:

@@ -8,10 +8,12 @@
 #include <atomic>
 #include <cstdint>
 #include <new>
+#include <utility>
 
 #include "base/assert.h"
 #include "runtime/aligned_buffer.h"
 #include "runtime/process.h"
+#include "runtime/resident_memory.h"
 
 #ifndef WIDECORE_SANITIZE
 #include <mimalloc.h>
@@ -64,6 +66,8 @@ Result<std::span<char>> map_memory_arena(size_t /*size*/) { return {}; }
 ArenaId install_memory_arena(std::span<char> /*arena*/) { return 0; }
 ArenaBinding::ArenaBinding(ArenaId /*arena*/) {}
 ArenaBinding::~ArenaBinding() = default;
+void* FreeSpanStack::take_span() { return top_; }
+void FreeSpanStack::release_span() { top_ = nullptr; }
 
 }  // namespace widecore
 
@@ -151,12 +155,17 @@ size_t round_up_to_span(size_t size, size_t alignment) {
 void* count_allocation(void* memory, size_t size) {
   WIDECORE_ASSERT(memory != nullptr, "out of memory: size={}", size);
   add_allocated_bytes(static_cast<int64_t>(mi_usable_size(memory)));
+  if (size >= kMinReportedBlockBytes) [[unlikely]]
+    handle_block_allocation(size);
   return memory;
 }
 
 void free_allocation(void* memory) {
   if (memory == nullptr) return;
-  add_allocated_bytes(-static_cast<int64_t>(mi_usable_size(memory)));
+  const size_t size = mi_usable_size(memory);
+  add_allocated_bytes(-static_cast<int64_t>(size));
+  if (size >= kMinReportedBlockBytes) [[unlikely]]
+    handle_block_release(memory, size);
   mi_free(memory);
 }
 
@@ -165,6 +174,14 @@ void free_allocation(void* memory) {
 ArenaBinding::ArenaBinding(ArenaId arena) { bound_heap = mi_heap_new_in_arena(arena); }
 // The heap and its blocks remain until the thread ends.
 ArenaBinding::~ArenaBinding() { bound_heap = nullptr; }
+
+void* FreeSpanStack::take_span() {
+  void* const span = mi_malloc(kSpanBytes);
+  if (span != nullptr) *static_cast<void**>(span) = std::exchange(top_, span);
+  return span;
+}
+
+void FreeSpanStack::release_span() { mi_free(std::exchange(top_, *static_cast<void**>(top_))); }
 
 }  // namespace widecore
 

@@ -34,4 +34,28 @@ class ArenaBinding {
   ~ArenaBinding();
 };
 
+// Takes free spans from this thread's heap, the smallest first, so that their pages can be returned
+// to the kernel, which the allocator never does. They do not count as allocated bytes.
+class FreeSpanStack {
+ public:
+  static constexpr size_t kSpanBytes = 256_KiB;
+
+  FreeSpanStack() = default;
+  FreeSpanStack(const FreeSpanStack&) = delete;
+  FreeSpanStack& operator=(const FreeSpanStack&) = delete;
+  ~FreeSpanStack() {
+    while (!is_empty()) release_span();
+  }
+
+  // Returns a block whose first word is in use, or null. Without a free span, the allocator maps
+  // memory that is not resident yet.
+  void* take_span();
+  // Requires !is_empty().
+  void release_span();
+  bool is_empty() const { return top_ == nullptr; }
+
+ private:
+  void* top_ = nullptr;  // Each span starts with the address of the one below it.
+};
+
 }  // namespace widecore

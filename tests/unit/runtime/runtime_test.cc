@@ -12,8 +12,10 @@
 #include "base/logging.h"
 #include "runtime/aligned_buffer.h"
 #include "runtime/file.h"
+#include "runtime/heap_pressure.h"
 #include "runtime/metrics.h"
 #include "runtime/process.h"
+#include "runtime/resident_memory.h"
 #include "runtime/scheduling/backlog.h"
 #include "runtime/synchronization.h"
 #include "support/coroutine_test.h"
@@ -155,6 +157,40 @@ Task<int> fill_heap_repeatedly() {
     if (used_bytes < 160_MiB || used_bytes > 170_MiB) co_return 1;
   }
   co_return count_page_faults() - faults_before < 100 ? 0 : 2;
+}
+
+// Frees every second block of a full heap, and then needs blocks that fit into none of the gaps.
+// Returns 0 if they are all intact and resident memory is within the limit.
+Task<int> replace_small_blocks_by_large_ones() {
+  spawn([]() -> Task<> {
+    while (true) {
+      co_await wait_for_resident_excess();
+      co_await sleep_for(1ms);
+    }
+  }());
+  std::vector<std::string> blocks(800);
+  for (std::string& block : blocks) block.assign(256_KiB - 1, 'a');
+  for (size_t index = 0; index < blocks.size(); index += 2) std::string().swap(blocks[index]);
+  const MonotonicTime deadline = get_monotonic_time() + 60s;
+  for (size_t count = 0; count < 100; ++count) {
+    while ((is_heap_exhausted() || measure_resident_excess() > 0) &&
+           get_monotonic_time() < deadline) {
+      co_await sleep_for(1ms);
+    }
+    blocks[2 * count].assign(1_MiB - 1, 'b');
+  }
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (blocks[index].find_first_not_of(index % 2 == 0 ? 'b' : 'a') != std::string::npos)
+      co_return 1;
+  }
+  co_return measure_resident_excess() < get_resident_margin() ? 0 : 2;
+}
+
+TEST(RuntimeTest, FreeSpansReturnToTheKernelNearTheMemoryLimit) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const RuntimeOptions options{.memory_bytes_per_core = 256_MiB};
+  EXPECT_EXIT(_exit(run_runtime(options, replace_small_blocks_by_large_ones).value()),
+              testing::ExitedWithCode(0), "near its limit");
 }
 
 TEST(RuntimeTest, AllocationWithinTheBudgetIsCountedAndCausesNoPageFaults) {
