@@ -98,6 +98,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [An automatic snapshot was not written beside a dead replica](backup/unwritten-automatic-snapshot.md)
 - [Undoing a `TRUNCATE` or `DROP` restored half of a logged batch](backup/undone-drop-has-partial-batch.md)
 - [Undoing `DROP KEYSPACE` restored half of a batch that was never applied](backup/undone-keyspace-drop-has-refused-batch.md)
+- [A replay deleted the record that only a late snapshot would have saved](backup/record-deleted-before-late-snapshot.md)
 - [Undoing a `DROP KEYSPACE` still restored half of a batch over two keyspaces](backup/undone-keyspace-drop-loses-record.md)
 - [A pending snapshot blocked `ALTER ALIAS` and purging](backup/pending-snapshot-blocks-alias.md)
 - [S3 uploads had no checksum](backup/upload-without-checksum.md)

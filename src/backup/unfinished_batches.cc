@@ -9,7 +9,6 @@
 #include "cql/execution/batch_log_rows.h"
 #include "cql/execution/stored_batch.h"
 #include "model/features.h"
-#include "model/quorum_rule.h"
 #include "rpc/rpc_service.h"
 #include "runtime/unix_time.h"
 #include "storage/store.h"
@@ -247,35 +246,25 @@ Task<Result<>> check_batches_are_saved(BackupContext& context, TableId table_id,
       !is_feature_enabled(metadata->get_schema(), Feature::backup_holds)) {
     co_return Result<>();
   }
-  struct GroupCounts {
-    size_t replica_count = 0;
-    size_t saved_count = 0;
-  };
-  // By datacenter, since a record may have only a LOCAL_QUORUM.
-  std::map<std::string, GroupCounts> groups;
-  const bool has_datacenters =
-      replica_map->get_settings().strategy == ReplicationStrategy::network_topology;
-  const auto query_replica = [&](NodeId id) -> Task<> {
+  // The other replicas may have refused the record, and got it by catch-up after their snapshots.
+  const auto query_replica = [&](NodeId id) -> Task<Result<>> {
     const cluster::NodeInfo& node = metadata->get_node(id);
-    GroupCounts& group = groups[has_datacenters ? node.datacenter : std::string()];
-    ++group.replica_count;
-    if (id != metadata->get_local_node_id() && !services.cluster.is_node_up(id)) co_return;
-    const Result<bool> is_saved = co_await services.rpc.call(
-        node.get_endpoint(), SavedBatchQuery{table_id}, get_monotonic_time() + kQueryTimeout);
-    if (is_saved.value_or(false)) ++group.saved_count;
-  };
-  WaitGroup queries;
-  for (const NodeId id : replica_map->get_replicas(bucket_token)) queries.spawn(query_replica(id));
-  co_await queries.wait();
-  for (const auto& [datacenter, group] : groups) {
-    if (intersects_every_quorum(group.saved_count, group.replica_count)) continue;
+    if (id == metadata->get_local_node_id() || services.cluster.is_node_up(id)) {
+      const Result<bool> is_saved = co_await services.rpc.call(
+          node.get_endpoint(), SavedBatchQuery{table_id}, get_monotonic_time() + kQueryTimeout);
+      if (is_saved.value_or(false)) co_return Result<>();
+    }
     co_return make_error(ErrorCode::not_ready,
                          "a logged batch has written the dropped or truncated table id {}, whose "
-                         "snapshot only {} of {} replicas of its record have written; the admin "
+                         "snapshot replica {} of its record may not have written; the admin "
                          "command list-snapshots shows the pending ones",
-                         table_id, group.saved_count, group.replica_count);
+                         table_id, format_ip_address(node.address.ip));
+  };
+  std::vector<Task<Result<>>> queries;
+  for (const NodeId id : replica_map->get_replicas(bucket_token)) {
+    queries.push_back(query_replica(id));
   }
-  co_return Result<>();
+  co_return co_await when_all_succeed(std::move(queries));
 }
 
 }  // namespace widecore::backup

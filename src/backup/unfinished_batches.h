@@ -27,9 +27,8 @@ Task<Result<>> mark_snapshots_with_lost_records(BackupContext& context, const Dr
 // Call once, on core 0, to answer check_batches_are_saved().
 void register_saved_batch_handler(BackupContext& context, const DroppedTableService& service);
 
-// Succeeds if each quorum of the replicas of `bucket_token` in `log_keyspace` has a node that needs
-// no more records for its snapshot of the dropped table `table_id`. It runs on any core.
-// Errors: not_ready.
+// Succeeds if no replica of `bucket_token` in `log_keyspace` needs any more records for its
+// snapshot of the dropped table `table_id`. It runs on any core. Errors: not_ready.
 Task<Result<>> check_batches_are_saved(BackupContext& context, TableId table_id,
                                        std::string log_keyspace, Token bucket_token);
 

@@ -21,6 +21,6 @@ These were compared by reasoning:
 
 **Cost.** The write of a record is repeated if another schema change intervenes. Each snapshot of a dropped table reads the node's batch logs, if its
 keyspace has one. The node does not know whether a saved value was deleted on other nodes, so `erase-deleted-data` refuses a snapshot that has any.
-If a quorum cannot write its snapshots, such a record stays, in a [reduced form](pending-snapshot-blocks-alias.md), until they are written or deleted.
+If a replica [cannot write](record-deleted-before-late-snapshot.md) its snapshot, such a record stays, in a [reduced form](pending-snapshot-blocks-alias.md), until they are written or deleted.
 
 **Tests.** `DroppedTableBatchTest.*`.

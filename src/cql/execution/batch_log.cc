@@ -712,12 +712,12 @@ Task<Result<>> BatchLog::replay_table(const TableSchema& table, ByteBuffer range
     }
     Result<> outcome =
         co_await replay_bucket(row, *replica_map, ranges, {.consistency = ConsistencyLevel::quorum},
-                               ReplayGoal::deleted_record);
+                               ReplayGoal::attempted_deletion);
     if (!outcome && outcome.error().code == ErrorCode::unavailable &&
         replica_map->get_settings().datacenter_factors.size() > 1) {
       outcome = co_await replay_bucket(row, *replica_map, ranges,
                                        {.consistency = ConsistencyLevel::local_quorum},
-                                       ReplayGoal::deleted_record);
+                                       ReplayGoal::attempted_deletion);
     }
     if (!outcome) status = outcome;
     co_await yield_if_needed();

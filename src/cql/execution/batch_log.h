@@ -96,7 +96,8 @@ class BatchLog {
   enum class ReplayProgress : uint8_t { none, local_quorum, quorum };
   // What the caller of a replay requires of each batch. The record of a completed batch stays, in a
   // reduced form, while a pending snapshot needs its mutations of a dropped or truncated table.
-  enum class ReplayGoal : uint8_t { applied_mutations, deleted_record };
+  // With `attempted_deletion`, that is no error, so only a full pass reads the record again.
+  enum class ReplayGoal : uint8_t { applied_mutations, attempted_deletion, deleted_record };
 
   Task<Result<std::shared_ptr<const TableSchema>>> ensure_table(std::string keyspace);
   // Reads from replicas of the batch log `table`, which check `options.schema_epoch`.

@@ -192,6 +192,13 @@ class DroppedTableBatchTest : public BackupFixture {
     run_on_all_nodes("restore", {{"name", snapshot_name}});
     EXPECT_OK(run_command(0, "check-restore", {{"table", "ks.a"}}));
   }
+  double count_deleted_records() {
+    double record_count = 0;
+    for (const size_t node : cluster_.list_active_nodes()) {
+      record_count += cluster_.read_metric(node, "widecore_cql_replayed_batches_total");
+    }
+    return record_count;
+  }
   // Returns the number of rows of each batch.
   std::map<int, int> count_parts() {
     std::map<int, int> counts;
@@ -352,6 +359,42 @@ TEST_F(DroppedTableBatchTest, RecordThatFollowsTheDropLeavesNoPartialBatch) {
   expect_whole_batches();
 }
 
+// Node 4 stores the records before it learns of the drop, and the others get them by catch-up after
+// their snapshots. So only the snapshot of node 4, which is late, can have those batches.
+TEST_F(DroppedTableBatchTest, RecordOutlastsTheLateSnapshotOfItsOnlyReplicaAtTheDrop) {
+  other_table_ = "ks.b";
+  ASSERT_OK(send_query(make_batch()));
+  const std::string name = get_snapshot_name();
+  const auto delay_links = [&](Duration delay) {
+    for (size_t node = 0; node < 4; ++node) {
+      simulation_.set_link_delay(cluster_.get_machine(4), cluster_.get_machine(node), delay);
+    }
+  };
+  simulation_.run_task(cluster_.get_machine(4), [&]() -> Task<> {
+    snapshot_permits_[4] =
+        co_await cluster_.get_node(4).get_backup_context().snapshot_mutex.acquire();
+  });
+  delay_links(300ms);
+  for (int index = 0; index < kClientCount; ++index) {
+    cluster_.get_client_machine().spawn_task([this]() -> Task<> { co_await send_batch(4); });
+  }
+  simulation_.run_for(350ms);
+  ASSERT_OK(send_query("DROP TABLE ks.a"));
+  simulation_.run_for(2s);
+  delay_links(0ms);
+  simulation_.run_for(30s);
+  cluster_.isolate_node(4);
+  simulation_.run_for(30s);
+  cluster_.end_isolations();
+  simulation_.run_for(20s);
+  const double earlier_count = count_deleted_records();
+  resume_snapshots();
+  restore_table(name);
+  expect_whole_batches();
+  EXPECT_TRUE(
+      simulation_.run_until([&] { return count_deleted_records() > earlier_count; }, 11min));
+}
+
 TEST_F(DroppedTableBatchTest, UndoneDropHasTheBatchOfADeadCoordinator) {
   const std::string name = get_snapshot_name();
   ASSERT_NO_FATAL_FAILURE(interrupt_batch());
@@ -381,12 +424,9 @@ TEST_F(DroppedTableBatchTest, RecordOutlastsTheDelayOfTheSnapshots) {
     });
   }
   simulation_.run_for(20s);
-  double replay_count = 0;
-  for (size_t node = 0; node < permits.size(); ++node) {
-    replay_count += cluster_.read_metric(node, "widecore_cql_replayed_batches_total");
-  }
-  EXPECT_GT(replay_count, 0);
   start_node(4);
+  // The deletion needs the snapshots of all replicas of the record.
+  EXPECT_TRUE(simulation_.run_until([&] { return count_deleted_records() > 0; }, 11min));
   restore_table(name);
   expect_whole_batches();
 }
