@@ -357,6 +357,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [After late results, the client rejected most lookups of a sequential caller for ever](overload/limit-never-ends-for-bursts.md)
 - [The client rejected a pool of scanners that started one after another](overload/limit-rejects-starting-pool.md)
 - [A closed loop on a congested link timed out, because its lookups were reordered](overload/growing-closed-loop-is-reordered.md)
+- [A round trip that rose above 200 ms left each connection one lookup in flight](overload/longer-path-closes-the-window.md)
 - [Concurrent IN queries exhausted the memory](overload/concurrent-in-reads.md)
 - [Many large unpaged results exceeded the memory limit](overload/concurrent-unpaged-results.md)
 - [Key products and unexpectedly large partitions exhausted the memory](overload/underestimated-requests.md)

@@ -169,6 +169,9 @@ class Simulation {
   // Adds `delay` to the latency from `source` to `destination`.
   void set_link_delay(const SimulatedMachine& source, const SimulatedMachine& destination,
                       Duration delay);
+  // The same, but a connection's minimum round trip omits it, as for a queue of other traffic.
+  void set_link_queue_delay(const SimulatedMachine& source, const SimulatedMachine& destination,
+                            Duration delay);
   // All that `machine` sends then shares one FIFO queue of this rate, which drops nothing. The
   // default of 0 is unlimited.
   void set_send_bandwidth(const SimulatedMachine& machine, double bytes_per_second);

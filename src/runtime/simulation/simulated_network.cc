@@ -197,7 +197,8 @@ void SimulatedNetwork::close_port(SimulatedHost& host, uint16_t port_number) {
 Duration SimulatedNetwork::draw_latency(const SimulatedHost& source,
                                         const SimulatedHost& destination) {
   Duration latency = events_.draw_duration(options.min_latency, options.max_latency) +
-                     find_link(source, destination).delay;
+                     find_link(source, destination).delay +
+                     find_link(source, destination).queue_delay;
   if (options.spike_probability > 0 && events_.get_random().draw_bool(options.spike_probability)) {
     latency += events_.draw_duration({}, options.max_spike);
   }

@@ -59,6 +59,7 @@ struct SimulatedHost {
   struct Link {
     bool is_blocked = false;
     Duration delay{};
+    Duration queue_delay{};
   };
 
   struct SendQueue {

@@ -205,6 +205,12 @@ void Simulation::set_link_delay(const SimulatedMachine& source, const SimulatedM
   network_->get_host(destination.get_address()).incoming_links[source.get_address()].delay = delay;
 }
 
+void Simulation::set_link_queue_delay(const SimulatedMachine& source,
+                                      const SimulatedMachine& destination, Duration delay) {
+  auto& links = network_->get_host(destination.get_address()).incoming_links;
+  links[source.get_address()].queue_delay = delay;
+}
+
 void Simulation::set_send_bandwidth(const SimulatedMachine& machine, double bytes_per_second) {
   network_->get_host(machine.get_address()).send_queue.bytes_per_second = bytes_per_second;
 }

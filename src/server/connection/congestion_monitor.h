@@ -39,6 +39,10 @@ class CongestionMonitor {
 
   SheddingRule& get_rule() { return rule_; }
 
+  // Call when a connection has had several lookups in its window.
+  void record_shared_window() { shared_window_time_ = get_cached_time(); }
+  Duration get_time_since_shared_window() const { return get_cached_time() - shared_window_time_; }
+
  private:
   void check_connections();
 
@@ -51,6 +55,7 @@ class CongestionMonitor {
   // The backlog minus its highest value since the last shedding.
   int64_t backlog_above_peak_ = 0;
   Timer check_timer_{[this] { check_connections(); }};
+  MonotonicTime shared_window_time_;
 };
 
 }  // namespace widecore::server

@@ -14,6 +14,10 @@ constexpr Duration kProbeInterval = 50ms;
 // traffic in the same queue would displace the lookups.
 constexpr Duration kMinCongestionDelay = 100ms;
 constexpr Duration kTargetDelay = 200ms;
+// After this many late responses in a row with a window of one, their minimum is the base delay.
+// All windows of the core must have been that small for a while, or its own queue may be the cause.
+constexpr int kBaseDelaySampleCount = 3;
+constexpr Duration kMinLoneWindowDuration = 500ms;
 constexpr size_t kMinPageBytes = 16_KiB;
 
 constexpr Duration kPollInterval = 5ms;
@@ -60,6 +64,9 @@ struct LookupThrottle::Congestion {
   std::deque<SentResponses> unacknowledged_responses;
   size_t unacknowledged_count = 0;
   double window = 1;
+  // Of the last responses that were late although they were alone in the window.
+  int lone_late_count = 0;
+  Duration min_lone_delay = Duration::max();
   Timer poll_timer;
   // The peak of a closed loop soon stops rising, so such a client is not shed for others.
   size_t initial_backlog = 0;
@@ -85,10 +92,12 @@ void LookupThrottle::probe_delivery() {
   if (response_count_ + previous_response_count_ > 0) {
     const OutputDelivery delivery = socket_.get_output_delivery();
     if (delivery.acknowledged_offset < probe_offset_ && !is_delay_unrelated(delivery)) {
-      if (now - probe_time_ >= kMinCongestionDelay + 2 * delivery.min_round_trip)
-        start_congestion();
+      const Duration round_trips = std::max(2 * delivery.min_round_trip, base_delay_);
+      if (now - probe_time_ >= kMinCongestionDelay + round_trips) start_congestion();
       return;
     }
+    if (delivery.acknowledged_offset > probe_offset_ && now - probe_time_ < base_delay_ / 2)
+      base_delay_ = {};
   }
   probe_offset_ = socket_.get_sent_offset();
   probe_time_ = now;
@@ -171,9 +180,25 @@ void LookupThrottle::poll_socket() {
   congestion.poll_timer.arm_after(kPollInterval);
 }
 
+void LookupThrottle::update_base_delay(Duration delay, bool is_late) {
+  Congestion& congestion = *congestion_;
+  if (congestion.unacknowledged_count > 0) monitor_.record_shared_window();
+  if (is_late && congestion.window == 1 && congestion.unacknowledged_count == 0) {
+    congestion.min_lone_delay = std::min(congestion.min_lone_delay, delay);
+    if (++congestion.lone_late_count < kBaseDelaySampleCount ||
+        monitor_.get_time_since_shared_window() < kMinLoneWindowDuration + delay) {
+      return;
+    }
+    base_delay_ = congestion.min_lone_delay;
+  }
+  congestion.lone_late_count = 0;
+  congestion.min_lone_delay = Duration::max();
+}
+
 void LookupThrottle::update_window(const OutputDelivery& delivery) {
   Congestion& congestion = *congestion_;
-  const Duration target_delay = kTargetDelay + 2 * delivery.min_round_trip;
+  const Duration target_delay =
+      std::max(kTargetDelay + 2 * delivery.min_round_trip, base_delay_ + base_delay_ / 4);
   auto& responses = congestion.unacknowledged_responses;
   for (; !responses.empty() && responses.front().end_offset <= delivery.acknowledged_offset;
        responses.pop_front()) {
@@ -182,7 +207,9 @@ void LookupThrottle::update_window(const OutputDelivery& delivery) {
     congestion.acknowledged_count += count;
     congestion.total_acknowledged_count += count;
     if (!release_time) continue;
-    if (const Duration delay = get_cached_time() - *release_time; delay > target_delay) {
+    const Duration delay = get_cached_time() - *release_time;
+    update_base_delay(delay, /*is_late=*/delay > target_delay);
+    if (delay > target_delay) {
       const double step = std::max(kWindowStep, 1 - to_seconds(target_delay) / to_seconds(delay));
       congestion.window = std::max(1.0, congestion.window - step);
     } else if (!congestion.waiting_lookups.empty()) {

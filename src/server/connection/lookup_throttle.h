@@ -52,6 +52,7 @@ class LookupThrottle final : private CongestionMonitor::Connection {
   void start_congestion();
   void end_congestion();
   void poll_socket();
+  void update_base_delay(Duration delay, bool is_late);
   void update_window(const OutputDelivery& delivery);
   // Whether the waiting lookups are near a timeout, or fill their memory.
   bool is_ordered_queue_late() const;
@@ -73,6 +74,8 @@ class LookupThrottle final : private CongestionMonitor::Connection {
   // The responses since that probe, and between it and the previous one.
   size_t response_count_ = 0;
   size_t previous_response_count_ = 0;
+  // A delay that remained with a window of one lookup, so the path or other traffic causes it.
+  Duration base_delay_{};
   uint64_t page_end_offset_ = 0;            // Of the last large response to another kind of read.
   size_t executing_count_ = 0;              // Of the released lookups.
   std::unique_ptr<Congestion> congestion_;  // Null while the connection is not congested.

@@ -301,6 +301,20 @@ TEST_F(CongestedConnectionTest, DistantClientIsNotThrottled) {
   }
 }
 
+TEST_F(CongestedConnectionTest, DelayThatTheLookupsDoNotCauseFailsNoneForLong) {
+  Client& client = add_client();
+  client.timeout = 2s;
+  client.requests_per_second = 300;
+  for (const Duration delay : {250ms, 0ms, 400ms}) {
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      simulation.set_link_queue_delay(cluster.get_machine(node), *client.machine, delay);
+    }
+    run_period(8s);
+    run_period(20s);
+    EXPECT_EQ(client.counts.get_failure_count(), 0);
+  }
+}
+
 TEST_F(CongestedConnectionTest, ClientWithoutAReturnPathGetsNoOtherShed) {
   Client& stalled = add_client();
   Client& healthy = add_client();
