@@ -18,7 +18,7 @@ The rule is that a request waits only until its deadline, and holds only slots o
 | An increment, for the rounds before it | The leader's queue | Its deadline. The round itself must await its sync, or it would reuse a shard version. The leader refuses new increments while a commit takes over 1 s |
 | A relayed read, write or part of an `IN` query, or `PREPARE`, for another core | Request memory | `run_on_core_until()`. Before, none |
 | A request, for core 0: an unknown name, a clock comparison, a fetch of metadata | Request memory, or that of RPC handlers | The same |
-| A schema statement, or a relayed write above 256 KiB | Request memory | A bounded empty call comes first. A core that stops during the real call still blocks it |
+| A schema statement, or a relayed write above 256 KiB | Request memory | A bounded empty call comes first. The real call was [bounded later](../bugs/overload/frozen-core-during-a-call-or-join.md) |
 | Repair, streaming and catch-up, for the log's queue or its sync | Their own concurrency, and RPC handler memory | None: back-pressure is their purpose |
 | Admin commands, metrics and recovery, for all cores | Their own connection or loop | None |
 
@@ -44,7 +44,7 @@ A silent core 0 alone does not either, because the other cores can serve until t
 
 ## What remains
 
-Core 0 may install a new address only after all other cores, because it then fences the previous process. So a join or a move stops all publications beside a frozen core.
+Core 0 may install a new address only after all other cores, because it then fences the previous process. So a join or a move stopped all publications beside a frozen core, until a [later fix](../bugs/overload/frozen-core-during-a-call-or-join.md).
 
 A rebooted node still waits for a witness with a frozen core. That core may hold the only other copy of a write that the two acknowledged, and its siblings keep acknowledging writes that no observation covers.
 An answer without it would be the answer of a dead replica, and `RollbackOfWritesBesideAPausedCoreCausesNoStaleRead` shows the stale read that follows.

@@ -1,6 +1,7 @@
 #include "cluster/cluster_service.h"
 
 #include <array>
+#include <atomic>
 
 #include "base/assert.h"
 #include "base/checksum.h"
@@ -25,6 +26,34 @@ auto run_unless_controller_is_frozen(Function function) {
   return run_in_class(SchedulingClass::system,
                       run_on_core_until(0, kNoDeadline, 0, std::move(function)));
 }
+
+// Lends a precondition, which refers to data of its caller, to a call on core 0 that may be
+// abandoned. After the revocation, that call proposes nothing.
+class RevocablePrecondition {
+ public:
+  explicit RevocablePrecondition(const SchemaPrecondition& precondition)
+      : precondition_(precondition) {}
+
+  Result<> check_schema(const Schema& schema) {
+    State expected = State::idle;
+    if (!state_.compare_exchange_strong(expected, State::running))
+      return make_error(ErrorCode::unavailable, "the caller has abandoned the schema change");
+    Result<> status = precondition_ ? precondition_(schema) : Result<>();
+    state_ = State::idle;
+    return status;
+  }
+  // Fails during check_schema().
+  bool try_revoke() {
+    State expected = State::idle;
+    return state_.compare_exchange_strong(expected, State::revoked);
+  }
+
+ private:
+  enum class State : uint8_t { idle, running, revoked };
+
+  const SchemaPrecondition& precondition_;
+  std::atomic<State> state_ = State::idle;
+};
 
 // These nodes may be running, and must not complete requests with the placement that they have.
 std::set<Uuid> list_inactive_hosts(const Topology& topology) {
@@ -84,8 +113,20 @@ Task<Result<>> ClusterService::change_schema(SchemaChange change, SchemaPrecondi
     checks.push_back(check_core_responds(core, kNoDeadline));
   }
   CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
-  co_return co_await run_on_controller_core(
-      [&] { return controller_->change_schema(change, precondition, origin); });
+  if (get_core_id() == 0) {
+    co_return co_await run_on_controller_core(
+        [&] { return controller_->change_schema(change, precondition, origin); });
+  }
+  const auto revocable = std::make_shared<RevocablePrecondition>(precondition);
+  const SchemaPrecondition check = [revocable](const Schema& schema) {
+    return revocable->check_schema(schema);
+  };
+  const Result<> status =
+      co_await run_unless_controller_is_frozen([this, change = std::move(change), check, origin] {
+        return controller_->change_schema(change, check, origin);
+      });
+  while (!revocable->try_revoke()) co_await sleep_for(CoreMonitor::kTickPeriod);
+  co_return status;
 }
 
 Task<Result<>> ClusterService::change_topology(TopologyChange change) {
@@ -186,6 +227,12 @@ void ClusterService::install_addresses(const Topology& topology, NodeId local_no
     directory.local_host_id = local_node.host_id;
   }
   rpc_.set_member_directory(std::move(directory));
+}
+
+void ClusterService::ban_moved_nodes(const Topology& topology) {
+  rpc::AddressVersionMessage message;
+  for (const NodeInfo& node : topology.nodes) message.versions[node.id] = node.address_version;
+  rpc_.merge_address_versions(message);
 }
 
 void ClusterService::admit_peers() {

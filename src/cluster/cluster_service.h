@@ -169,6 +169,8 @@ class ClusterService {
   void install_blocked_tables(const std::set<TableId>& blocked_tables);
   void install_history(const rpc::LogHistory& history);
   void install_addresses(const Topology& topology, NodeId local_node_id);
+  // Until install_addresses() has the addresses of `topology`.
+  void ban_moved_nodes(const Topology& topology);
   void admit_peers();
   void install_status(NodeId id, const NodeStatus& status);
   void refresh_status(NodeId id);

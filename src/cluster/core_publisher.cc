@@ -37,6 +37,8 @@ bool have_equal_addresses(const Topology& first, const Topology& second) {
                             });
 }
 
+Task<> destroy_when_done(std::unique_ptr<WaitGroup> tasks) { co_await tasks->wait(); }
+
 }  // namespace
 
 template <typename Function>
@@ -82,15 +84,44 @@ Task<> CorePublisher::install_metadata(const MetadataState& state,
 }
 
 bool CorePublisher::has_new_addresses(const Topology& topology) const {
-  const auto& published = services_by_core_[0]->get_metadata();
-  return !published || !have_equal_addresses(published->get_topology(), topology);
+  return !common_addresses_ || !have_equal_addresses(*common_addresses_, topology);
+}
+
+bool CorePublisher::add_joined_nodes(const Topology& topology) {
+  std::vector<NodeInfo>& known_nodes = first_core_addresses_.nodes;
+  if (known_nodes.empty() || topology.nodes.size() < known_nodes.size()) return false;
+  std::set<Uuid> host_ids;
+  for (size_t id = 0; id < topology.nodes.size(); ++id) {
+    const Uuid& host_id = topology.nodes[id].host_id;
+    const bool is_unused = host_ids.insert(host_id).second;
+    if (id < known_nodes.size() ? host_id != known_nodes[id].host_id : !is_unused) return false;
+  }
+  if (topology.nodes[local_node_id_].get_address_claim() !=
+      known_nodes[local_node_id_].get_address_claim()) {
+    return false;
+  }
+  known_nodes.insert(known_nodes.end(), topology.nodes.begin() + std::ssize(known_nodes),
+                     topology.nodes.end());
+  return true;
 }
 
 Task<> CorePublisher::publish_metadata(const MetadataState& state,
                                        const std::set<TableId>& blocked_tables) {
   has_partial_publication_ = false;
-  if (has_new_addresses(*state.topology)) co_await publish_addresses(*state.topology);
-  co_await update_all_cores([&] { return install_metadata(state, blocked_tables); });
+  for (CoreState& core : cores_) core.has_partial_publication = false;
+  if (has_new_addresses(*state.topology)) co_await publish_addresses(state.topology);
+  WaitGroup updates;
+  for (CoreId core = 0; core < cores_.size(); ++core) {
+    updates.spawn(publish_to_core(core, state, blocked_tables));
+  }
+  co_await updates.wait();
+}
+
+Task<> CorePublisher::publish_to_core(CoreId core, const MetadataState& state,
+                                      const std::set<TableId>& blocked_tables) {
+  const Semaphore::Permit permit = co_await cores_[core].metadata_mutex.acquire();
+  if (cores_[core].has_partial_publication) co_return;  // That one is at least as new.
+  co_await run_on_core(core, [&] { return install_metadata(state, blocked_tables); });
 }
 
 Task<> CorePublisher::publish_blocked_tables(const std::set<TableId>& blocked_tables) {
@@ -99,28 +130,45 @@ Task<> CorePublisher::publish_blocked_tables(const std::set<TableId>& blocked_ta
 }
 
 void CorePublisher::publish_to_idle_cores(const std::shared_ptr<const Publication>& publication) {
-  if (has_new_addresses(*publication->state.topology)) return;
+  const Topology& topology = *publication->state.topology;
+  const bool has_addresses = has_new_addresses(topology);
   for (CoreId core = 0; core < cores_.size(); ++core) {
     CoreState& state = cores_[core];
     if (state.metadata_mutex.get_available_units() == 0 ||
-        state.partial_publication.lock() == publication) {
+        state.partial_publication.lock() == publication ||
+        (core == 0 && has_addresses && !add_joined_nodes(topology))) {
       continue;
     }
     state.partial_publication = publication;
-    has_partial_publication_ = true;
-    spawn(update_core(core, [this, publication] {
+    has_partial_publication_ = state.has_partial_publication = true;
+    spawn(update_core(core, [this, publication, has_addresses] {
+      ClusterService& service = *services_by_core_[get_core_id()];
+      if (has_addresses && get_core_id() == 0) {
+        service.install_addresses(first_core_addresses_, local_node_id_);
+        service.ban_moved_nodes(*publication->state.topology);
+      } else if (has_addresses) {
+        service.install_addresses(*publication->state.topology, local_node_id_);
+      }
       return install_metadata(publication->state, publication->blocked_tables);
     }));
   }
 }
 
 // A process asks core 0 to fence its predecessor, which no other core may accept by then.
-Task<> CorePublisher::publish_addresses(const Topology& topology) {
-  co_await run_on_all_cores([&] {
+Task<> CorePublisher::publish_addresses(std::shared_ptr<const Topology> topology) {
+  add_joined_nodes(*topology);
+  co_await update_all_cores([&] {
     if (get_core_id() != 0)
-      services_by_core_[get_core_id()]->install_addresses(topology, local_node_id_);
+      services_by_core_[get_core_id()]->install_addresses(*topology, local_node_id_);
   });
-  services_by_core_[0]->install_addresses(topology, local_node_id_);
+  Topology addresses = *topology;
+  if (const auto& nodes = first_core_addresses_.nodes; cores_[0].has_partial_publication) {
+    for (size_t id = addresses.nodes.size(); id < nodes.size(); ++id)
+      addresses.nodes.push_back(nodes[id]);
+  }
+  first_core_addresses_ = std::move(addresses);
+  common_addresses_ = std::move(topology);
+  services_by_core_[0]->install_addresses(first_core_addresses_, local_node_id_);
 }
 
 Task<> CorePublisher::admit_peers() {
@@ -136,10 +184,10 @@ void CorePublisher::update_status(NodeId id, const NodeStatus& status) {
   }
 }
 
-Task<> CorePublisher::flush_statuses() {
-  WaitGroup flushes;
-  for (CoreId core = 0; core < cores_.size(); ++core) flushes.spawn(flush_core_statuses(core));
-  co_await flushes.wait();
+Task<> CorePublisher::flush_statuses(MonotonicTime deadline) {
+  auto flushes = std::make_unique<WaitGroup>();
+  for (CoreId core = 0; core < cores_.size(); ++core) flushes->spawn(flush_core_statuses(core));
+  if (!co_await flushes->wait_until(deadline)) spawn(destroy_when_done(std::move(flushes)));
 }
 
 Task<> CorePublisher::flush_core_statuses(CoreId core) {

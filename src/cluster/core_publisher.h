@@ -32,8 +32,8 @@ class CorePublisher {
     return services_by_core_[0]->blocked_tables_;
   }
   // Call while one of those two waits for a core. Starts to publish `publication`, which must not
-  // be older than their arguments, to the cores that have finished. It omits changes of addresses,
-  // which core 0 may get only after all others.
+  // be older than their arguments, to the cores that have finished. Core 0 may accept a node at a
+  // new address only after all others, so it exchanges no data with that node until then.
   void publish_to_idle_cores(const std::shared_ptr<const Publication>& publication);
   // From that until the next publish_metadata().
   bool has_partial_publication() const { return has_partial_publication_; }
@@ -43,20 +43,26 @@ class CorePublisher {
 
   // Publishes `status` in the background.
   void update_status(NodeId id, const NodeStatus& status);
-  // Completes when all cores have the earlier updates.
-  Task<> flush_statuses();
+  // Completes when all cores have the earlier updates, or at `deadline`.
+  Task<> flush_statuses(MonotonicTime deadline = kNoDeadline);
 
  private:
   // What core 0 tracks for each core, so that a frozen one delays no other.
   struct CoreState {
     Semaphore metadata_mutex{1};
     std::weak_ptr<const Publication> partial_publication;
+    bool has_partial_publication = false;  // Since the start of the last publish_metadata().
     std::map<NodeId, NodeStatus> pending_statuses;
     Semaphore status_mutex{1};
   };
 
   bool has_new_addresses(const Topology& topology) const;
-  Task<> publish_addresses(const Topology& topology);
+  Task<> publish_addresses(std::shared_ptr<const Topology> topology);
+  // Adds the nodes of `topology` that have joined to `first_core_addresses_`. Returns false,
+  // without a change, if banning the moved nodes would not keep core 0 from a process that is new.
+  bool add_joined_nodes(const Topology& topology);
+  Task<> publish_to_core(CoreId core, const MetadataState& state,
+                         const std::set<TableId>& blocked_tables);
   template <typename Function>
   Task<> update_core(CoreId core, Function function);
   template <typename Function>
@@ -69,6 +75,10 @@ class CorePublisher {
   NodeId local_node_id_;
   std::deque<CoreState> cores_;
   bool has_partial_publication_ = false;
+  // All cores have these addresses, or later ones.
+  std::shared_ptr<const Topology> common_addresses_;
+  // What core 0 may accept: those, and the first published address of each further node.
+  Topology first_core_addresses_;
 };
 
 }  // namespace widecore::cluster

@@ -17,8 +17,9 @@
 namespace widecore::replication {
 namespace {
 
-// Admission would not count the copy of a larger mutation.
-constexpr size_t kMaxCopiedMutationBytes = 256_KiB;
+// A larger mutation is copied only for a core that responds, because an abandoned copy is outside
+// of admission.
+constexpr size_t kMaxUncheckedMutationBytes = 256_KiB;
 
 }  // namespace
 
@@ -69,12 +70,8 @@ struct Coordinator::Components {
   Task<Result<>> relay_write(CoreId core, const ReplicaMap& replica_map, Mutation mutation,
                              RequestOptions request, bool is_replica) {
     Components* const owner = components_by_core[core];
-    if (mutation.partition.size() > kMaxCopiedMutationBytes) [[unlikely]] {
+    if (mutation.partition.size() > kMaxUncheckedMutationBytes) [[unlikely]]
       CO_RETURN_IF_ERROR(co_await check_core_responds(core, request.deadline));
-      co_return co_await run_on_core(core, [&] {
-        return owner->accept_relayed_write(replica_map, mutation, request, is_replica);
-      });
-    }
     const auto write =
         std::make_shared<OwnedRequest>(directory, mutation.key.table_id, replica_map, request);
     write->bytes = move_to_buffer(std::array{&mutation.key.bytes, &mutation.partition});

@@ -77,6 +77,8 @@ class RpcService {
 
   // Until the first call, only anonymous endpoints are reachable.
   void set_member_directory(MemberDirectory directory);
+  // Bans each member whose version in `message` is greater, until the directory has that version.
+  void merge_address_versions(const AddressVersionMessage& message);
   void set_address_conflict_listener(AddressConflictListener listener) {
     context_.address_conflict_listener = std::move(listener);
   }

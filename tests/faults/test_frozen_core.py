@@ -7,12 +7,7 @@ import pytest
 from faults.injection import freeze_core
 from harness.cluster import ClusterOptions, LocalCluster, wait_for_voters, wait_until
 from harness.frames import Frame, Opcode, RawConnection, encode_bytes, make_query_frame
-from harness.known_issues import (
-    KnownIssueError,
-    assert_promise,
-    assert_promise_within,
-    expect_failure,
-)
+from harness.known_issues import KnownIssueError, assert_promise, assert_promise_within
 from harness.queries import (
     LONG_TIMEOUTS,
     connect_to_core,
@@ -99,7 +94,6 @@ def test_healthy_core_follows_schema_changes(start_cluster: StartCluster) -> Non
         )
 
 
-@expect_failure("a change of addresses awaits all cores")
 def test_healthy_core_follows_schema_changes_after_a_join(start_cluster: StartCluster) -> None:
     cluster = start_cluster(ClusterOptions(3, 3, "64M", LONG_TIMEOUTS))
     members = cluster.nodes[0].run_admin_command("status")["nodes"]

@@ -201,7 +201,7 @@ Task<Result<>> LogClient::change_schema(const SchemaChange& change,
       (!outcome.error_code || outcome.error_code == ErrorCode::not_found)) {
     CO_RETURN_IF_ERROR(co_await schema_barrier_.wait_for_revocation(change_count, deadline));
   }
-  co_await publisher_.flush_statuses();
+  co_await publisher_.flush_statuses(get_monotonic_time() + options_.metadata_timeout);
   co_return outcome.get_result();
 }
 

@@ -269,6 +269,7 @@ Task<> MetadataReplica::await_all_cores(Task<> publication) {
        !co_await all_cores.wait_until(get_monotonic_time() + delay);
        delay = kPartialPublicationPeriod) {
     if (!newest || newest->state.epoch != state_.epoch ||
+        newest->address_revision != address_revision_ ||
         newest->blocked_tables != pending_changes_.list_blocked_tables(*state_.schema)) {
       newest = co_await prepare_publication();
     }

@@ -145,6 +145,26 @@ TEST_F(FrozenCoreTest, LargeWriteIsRefusedAtItsDeadline) {
   EXPECT_FALSE(status.error().may_be_applied());
 }
 
+TEST_F(FrozenCoreTest, LargeWriteTimesOutIfTheCoreStopsDuringIt) {
+  resume_core();
+  cluster_.get_machine(1).pause_process();  // The write waits for this replica.
+  const std::string row = make_row_write(1, 1, 11, std::string(1_MiB, 'x'));
+  std::optional<Result<>> status;
+  cluster_.get_machine(0).spawn_task([&]() -> Task<> {
+    status =
+        co_await coordinator_.write(cluster_.get_replica_map(), {make_partition_key(keys_[1]), row},
+                                    ReplicaCluster::make_options(ConsistencyLevel::all));
+  });
+  cluster_.simulation.run_for(100ms);
+  ASSERT_FALSE(status);
+  cluster_.get_machine(0).pause_core(1);
+  cluster_.simulation.run_for(1200ms);
+  ASSERT_TRUE(status);
+  ASSERT_EQ(get_error_code(*status), ErrorCode::timeout);
+  EXPECT_TRUE(status->error().may_be_applied());
+  resume_core();
+}
+
 TEST_F(FrozenCoreTest, AbandonedWriteUsesNoDataOfItsCaller) {
   std::string row = make_row_write(1, 1, 11, "new");
   const Result<> status = cluster_.simulation.run_task(
