@@ -116,7 +116,9 @@ std::string DroppedTableService::get_state_path() const {
 }
 
 WallSeconds DroppedTableService::get_expiry_time(const DroppedTable& table) const {
-  return std::min<int64_t>(table.drop_time + context_.dropped_table_retention.count(),
+  const int64_t start_time =
+      cluster::postpone_start_time(table.drop_time, context_.clock.get_time_skips());
+  return std::min<int64_t>(start_time + context_.dropped_table_retention.count(),
                            std::numeric_limits<WallSeconds>::max());
 }
 

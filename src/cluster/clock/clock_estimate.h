@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
+#include "cluster/clock/time_skip.h"
 #include "runtime/clock.h"
 
 namespace widecore::cluster {
@@ -67,6 +69,7 @@ struct ClockEstimate {
   std::optional<Majority> majority;      // Absent if no peer has answered.
   std::optional<Duration> purge_offset;  // Of the PurgeTime. Absent if the node has none.
   uint32_t max_peer_purge_cutoff = 0;    // The latest purge cutoff that a peer has reported.
+  std::vector<TimeSkip> time_skips;      // Of the PurgeTime.
 };
 
 }  // namespace widecore::cluster

@@ -39,6 +39,11 @@ void ClockEstimator::merge_purge_time(PurgeTime time) {
   const PurgeTime local_time = purge_time_.value_or(time);
   const bool are_proposals = time.generation == 0 && local_time.generation == 0;
   purge_time_ = are_proposals ? std::min(local_time, time) : std::max(local_time, time);
+  // Release 0.4.0 passes a time on without its skips.
+  if (time.generation == local_time.generation && time.skips.size() != local_time.skips.size()) {
+    purge_time_->skips =
+        time.skips.size() > local_time.skips.size() ? time.skips : local_time.skips;
+  }
 }
 
 // The allowance keeps the corrections of a healthy clock from accumulating as a lag.
@@ -52,7 +57,25 @@ bool ClockEstimator::discount_slew(Duration slew, Duration elapsed) {
 }
 
 void ClockEstimator::set_purge_offset(Duration offset) {
-  purge_time_ = PurgeTime{purge_time_.value_or(PurgeTime()).generation + 1, offset};
+  PurgeTime time = purge_time_.value_or(PurgeTime());
+  // A backward step cancels the latest skips, so that none ends after the purge time.
+  for (Duration step = time.offset - offset; step > Duration::zero() && !time.skips.empty();) {
+    TimeSkip& skip = time.skips.back();
+    skip.end_time -= step;
+    step = skip.start_time - skip.end_time;
+    if (step >= Duration::zero()) time.skips.pop_back();
+  }
+  purge_time_ = PurgeTime{time.generation + 1, offset, std::move(time.skips)};
+}
+
+void ClockEstimator::confirm_purge_offset(Duration offset, MonotonicTime monotonic_time) {
+  if (purge_time_ && offset > purge_time_->offset + kMaxPurgeTimeLead) {
+    std::vector<TimeSkip>& skips = purge_time_->skips;
+    const Duration now = monotonic_time.time_since_epoch();
+    skips.push_back({now + purge_time_->offset, now + offset});
+    if (skips.size() > kMaxSkipCount) skips.erase(skips.begin());
+  }
+  set_purge_offset(offset);
 }
 
 void ClockEstimator::discard_unreachable_peers() {
@@ -69,7 +92,10 @@ void ClockEstimator::update_estimate(Duration local_offset, Duration min_purge_o
   } else {
     estimate_.status = has_been_verified_ ? ClockStatus::skewed : ClockStatus::unverified;
   }
-  if (purge_time_) estimate_.purge_offset = purge_time_->offset;
+  if (purge_time_) {
+    estimate_.purge_offset = purge_time_->offset;
+    estimate_.time_skips = purge_time_->skips;
+  }
   estimate_.max_peer_purge_cutoff = 0;
   for (const Peer& peer : peers_ | std::views::values) {
     estimate_.max_peer_purge_cutoff =

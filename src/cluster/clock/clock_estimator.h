@@ -16,6 +16,7 @@ struct PurgeTime {
   // it. 0 marks a proposal for the first time, by which nothing is purged.
   uint64_t generation = 0;
   Duration offset{};
+  std::vector<TimeSkip> skips{};  // The latest ones, in ascending order.
 
   auto operator<=>(const PurgeTime&) const = default;
 };
@@ -35,6 +36,7 @@ class ClockEstimator {
   static constexpr Duration kMaxReadingError = 500ms;
   // The purge time is not lowered for a smaller lead, so that jitter does not accumulate as a lag.
   static constexpr Duration kMaxPurgeTimeLead = 1s;
+  static constexpr size_t kMaxSkipCount = 64;
 
   // The answer, if any, of each of the compared peers.
   using Measurement = std::map<NodeId, std::optional<ClockSample>>;
@@ -53,6 +55,8 @@ class ClockEstimator {
   bool discount_slew(Duration slew, Duration elapsed);
   // Starts a new generation at `offset`.
   void set_purge_offset(Duration offset);
+  // The same, but a forward step becomes a TimeSkip. `monotonic_time` is the present.
+  void confirm_purge_offset(Duration offset, MonotonicTime monotonic_time);
   // Ends the status `unverified` without evidence.
   void skip_verification() { has_been_verified_ = true; }
   void discard_unreachable_peers();

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/serialization.h"
+#include "cluster/clock/time_skip.h"
 #include "rpc/verb.h"
 #include "runtime/clock.h"
 
@@ -14,7 +15,8 @@ namespace widecore::cluster {
 struct PurgeTimeRecord {
   Duration time{};
   uint64_t generation = 0;
-  WIDECORE_FIELDS(time, generation)
+  std::vector<TimeSkip> skips{};  // From release 0.5.0 on.
+  WIDECORE_FIELDS(time, generation, skips)
 };
 
 struct ClockReading {

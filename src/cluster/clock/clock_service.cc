@@ -17,7 +17,7 @@
 namespace widecore::cluster {
 namespace {
 
-constexpr RecordFormat kStateFormat{"WCCLOCKS", 2};
+constexpr RecordFormat kStateFormat{"WCCLOCKS", 3};
 // A larger cluster is sampled.
 constexpr size_t kMaxPeerCount = 48;
 // With fewer samples, a peer that is down and has none is asked at each step check.
@@ -51,11 +51,11 @@ Duration convert_to_time(Duration offset) {
 }
 
 PurgeTime decode_purge_time(const PurgeTimeRecord& record) {
-  return {record.generation, convert_to_offset(record.time)};
+  return {record.generation, convert_to_offset(record.time), record.skips};
 }
 
 PurgeTimeRecord encode_purge_time(const PurgeTime& time) {
-  return {convert_to_time(time.offset), time.generation};
+  return {convert_to_time(time.offset), time.generation, time.skips};
 }
 
 // Returns all other members, or a sample of them. Nodes with adjacent ids often share a rack and a
@@ -166,6 +166,11 @@ WallSeconds ClockService::get_retention_start_seconds() const {
   return std::max<int64_t>(get_median_seconds(), convert_to_time(offset) / 1s);
 }
 
+std::span<const TimeSkip> ClockService::get_time_skips() const {
+  const auto& time = estimator_.get_purge_time();
+  return time ? std::span<const TimeSkip>(time->skips) : std::span<const TimeSkip>();
+}
+
 std::optional<std::string> ClockService::find_write_problem() const {
   if (get_cluster().get_clock_gate().needs_peer_clock()) {
     return "coordinates no writes until it has compared its clock with a peer's that is verified, "
@@ -216,7 +221,7 @@ Task<Result<std::optional<Duration>>> ClockService::confirm_wall_clock() {
   const std::optional<Duration> step = estimator_.get_purge_time().transform(
       [&](const PurgeTime& time) { return offset - time.offset; });
   estimator_ = std::move(estimator);
-  estimator_.set_purge_offset(offset);
+  estimator_.confirm_purge_offset(offset, get_monotonic_time());
   co_await measure_peers(/*announces_change=*/true);
   CO_RETURN_IF_ERROR(co_await save_state());
   co_return step;

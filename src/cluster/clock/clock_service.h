@@ -51,6 +51,8 @@ class ClockService {
   // The start of a period that ends by the purge time. While most clocks are slow, it is the purge
   // time to which their correction returns.
   WallSeconds get_retention_start_seconds() const;
+  // Those of the time that get_purge_seconds() returns. They do not count for such a period.
+  std::span<const TimeSkip> get_time_skips() const;
   // Why the node coordinates no writes, and why it delays purging. Each text follows its name.
   std::optional<std::string> find_write_problem() const;
   std::optional<std::string> find_purge_problem() const;

@@ -38,10 +38,11 @@ Task<Timestamp> find_needed_floor(const PurgeCore& core, const TableSchema& tabl
   const PurgeState& state = core.gate->get_state();
   const int32_t max_age = get_max_write_age_seconds(table.options);
   // Both are 0 while the table has a hold, and the first also while it is loading.
-  const WallSeconds horizon =
-      state.get_max_purge_horizon(table.table_id, get_purge_grace_seconds(table));
+  const WallSeconds horizon = state.get_max_purge_horizon(
+      table.table_id, get_purge_grace_seconds(table), core.gate->get_time_skips());
   const int64_t max_seconds = std::min<int64_t>(
-      state.get_max_purge_horizon(table.table_id, max_age), int64_t{purge_time} - max_age);
+      state.get_max_purge_horizon(table.table_id, max_age, core.gate->get_time_skips()),
+      int64_t{purge_time} - max_age);
   Timestamp floor = kMissingTimestamp;
   if (horizon == 0 || max_seconds <= 0) co_return floor;
   const storage::TableSnapshot snapshot = core.store->get_tree().get_snapshot(table.table_id);

@@ -122,7 +122,7 @@ const PurgeGate::Table* PurgeGate::find_table(TableId table_id) const {
 WallSeconds PurgeGate::get_purge_horizon(TableId table_id, Token token) const {
   const Table* table = find_table(table_id);
   if (table == nullptr) return 0;
-  return state_.get_purge_horizon(table_id, token, table->gc_grace_seconds);
+  return state_.get_purge_horizon(table_id, token, table->gc_grace_seconds, get_time_skips());
 }
 
 void PurgeGate::freeze_horizons() {
@@ -144,6 +144,10 @@ WallSeconds PurgeGate::get_expiry_horizon(int64_t margin_count) const {
   const int64_t margin_seconds = std::max<int64_t>(clock.margin / 1s, 1);
   const int64_t horizon = std::max<int64_t>(time - margin_count * margin_seconds, 0);
   return horizon - horizon % std::max<int64_t>(margin_seconds / 2, 1);
+}
+
+std::span<const cluster::TimeSkip> PurgeGate::get_time_skips() const {
+  return clock_estimate_->time_skips;
 }
 
 CleanupRule PurgeGate::get_compaction_rule(TableId table_id, Token token) const {

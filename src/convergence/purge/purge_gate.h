@@ -71,6 +71,7 @@ class PurgeGate final : public replication::PurgeHooks {
   WallSeconds get_compaction_horizon(TableId table_id, Token token) const;
   CleanupRule get_compaction_rule(TableId table_id, Token token) const;
 
+  std::span<const cluster::TimeSkip> get_time_skips() const;
   const PurgeState& get_state() const { return state_; }
   bool is_state_known() const { return is_state_known_; }
   // These are for PurgeService. While `state` is absent, the gate admits nothing.

@@ -25,12 +25,14 @@ Token PurgeState::find_range_end(Token token) const {
 }
 
 WallSeconds PurgeState::get_purge_horizon(TableId table_id, Token token,
-                                          WallSeconds gc_grace_seconds) const {
+                                          WallSeconds gc_grace_seconds,
+                                          std::span<const cluster::TimeSkip> skips) const {
   const PurgeHorizon& horizon = get_range_state(token).horizon;
   const auto hold = hold_times_.find(table_id);
   const WallSeconds hold_seconds = std::max(gc_grace_seconds, kMinHoldSeconds);
-  const bool is_held = hold != hold_times_.end() &&
-                       horizon.get_table_horizon(table_id, hold_seconds) <= hold->second;
+  const bool is_held =
+      hold != hold_times_.end() && horizon.get_table_horizon(table_id, hold_seconds) <=
+                                       cluster::postpone_start_time(hold->second, skips);
   return is_held ? 0 : horizon.get_table_horizon(table_id, gc_grace_seconds);
 }
 
@@ -40,11 +42,12 @@ WallSeconds PurgeState::get_max_hold_time() const {
   return max_time;
 }
 
-WallSeconds PurgeState::get_max_purge_horizon(TableId table_id,
-                                              WallSeconds gc_grace_seconds) const {
+WallSeconds PurgeState::get_max_purge_horizon(TableId table_id, WallSeconds gc_grace_seconds,
+                                              std::span<const cluster::TimeSkip> skips) const {
   WallSeconds max_time = 0;
   for (const auto& [first_token, state] : ranges_) {
-    max_time = std::max(max_time, get_purge_horizon(table_id, first_token, gc_grace_seconds));
+    max_time =
+        std::max(max_time, get_purge_horizon(table_id, first_token, gc_grace_seconds, skips));
   }
   return max_time;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/serialization.h"
+#include "cluster/clock/time_skip.h"
 #include "model/cell.h"
 #include "model/token.h"
 #include "storage/sstable/token_span.h"
@@ -91,11 +92,15 @@ class PurgeState {
   // The last token that certainly has the state of `token`.
   Token find_range_end(Token token) const;
   // PurgeHorizon::get_table_horizon() of the token's range, or 0 while the table has a hold.
-  WallSeconds get_purge_horizon(TableId table_id, Token token, WallSeconds gc_grace_seconds) const;
+  // `skips` prolong the hold. Whatever purges must pass them. Without them, the result is an upper
+  // bound of what was purged.
+  WallSeconds get_purge_horizon(TableId table_id, Token token, WallSeconds gc_grace_seconds,
+                                std::span<const cluster::TimeSkip> skips = {}) const;
   bool has_hold_time(TableId table_id) const { return hold_times_.contains(table_id); }
   WallSeconds get_max_hold_time() const;
   // The greatest get_purge_horizon() of any token.
-  WallSeconds get_max_purge_horizon(TableId table_id, WallSeconds gc_grace_seconds) const;
+  WallSeconds get_max_purge_horizon(TableId table_id, WallSeconds gc_grace_seconds,
+                                    std::span<const cluster::TimeSkip> skips = {}) const;
   // The greatest purge horizon that the table had before a raise of its gc_grace_seconds, or 0.
   WallSeconds get_former_horizon(TableId table_id) const;
   WallSeconds get_hold_time(TableId table_id) const;

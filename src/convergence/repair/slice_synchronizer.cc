@@ -1,6 +1,7 @@
 #include "convergence/repair/slice_synchronizer.h"
 
 #include "base/assert.h"
+#include "cluster/clock/clock_gate.h"
 #include "cluster/cluster_service.h"
 #include "convergence/purge/purge_messages.h"
 #include "model/merge.h"
@@ -345,8 +346,9 @@ Task<Result<>> SliceSynchronizer::apply_greatest_horizon(Step& step) {
     CleanupRule rule = hooks.get_cleanup_rule(job_.table_id, token);
     for (const PurgeState& state : peer_states) {
       const PurgeHorizon& peer_horizon = state.get_range_state(token).horizon;
-      horizon =
-          std::max(horizon, state.get_purge_horizon(job_.table_id, token, job_.gc_grace_seconds));
+      horizon = std::max(horizon, state.get_purge_horizon(
+                                      job_.table_id, token, job_.gc_grace_seconds,
+                                      context_.cluster.get_clock_gate().get_estimate().time_skips));
       rule.replicated_horizon =
           std::max(rule.replicated_horizon, peer_horizon.get_table_horizon(job_.table_id, 0));
     }

@@ -137,7 +137,7 @@ TEST_F(SnapshotTest, SlowClocksShortenNoRetention) {
 }
 
 // Without a purge round, nothing keeps the purge time from following the slow clocks.
-TEST_F(SnapshotTest, KnownIssueConfirmationAfterSlowClocksEndsARetention) {
+TEST_F(SnapshotTest, ConfirmationAfterSlowClocksShortensNoRetention) {
   const auto set_clock_errors = [&](Duration error) {
     for (const size_t index : {0, 1, 2}) cluster_.get_machine(index).set_clock_skew(error);
     simulation_.run_for(10s);
@@ -149,10 +149,19 @@ TEST_F(SnapshotTest, KnownIssueConfirmationAfterSlowClocksEndsARetention) {
   set_clock_errors(0h);
   simulation_.run_for(70s);
   ASSERT_THAT(run_command(0, "list-snapshots").value(), SizeIs(1));
+  // Node 2 misses the command, and all nodes then have only their files.
+  cluster_.get_machine(2).kill_process();
   ASSERT_OK(run_command(0, "confirm-clock"));
   simulation_.run_for(70s);
-  const size_t snapshot_count = run_command(0, "list-snapshots").value().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(snapshot_count, 1), "snapshot_count");
+  for (const size_t index : {0, 1}) cluster_.get_machine(index).kill_process();
+  cluster_.start_all_nodes();
+  simulation_.run_for(70s);
+  for (const size_t index : {0, 1, 2})
+    EXPECT_THAT(run_command(index, "list-snapshots").value(), SizeIs(1));
+  // The time before the command still counts.
+  set_retention(0, 240s);
+  simulation_.run_for(90s);
+  EXPECT_THAT(list_snapshot_files(0), IsEmpty());
 }
 
 TEST_F(SnapshotTest, BaseAndDependentAreFoundUnderNamesWithDots) {

@@ -56,6 +56,19 @@ TEST_F(RestoreHoldTest, SlowClocksDoNotShortenAHold) {
   expect_hold_of_one_day();
 }
 
+// Without a purge round, nothing keeps the purge time from following the slow clocks.
+TEST_F(RestoreHoldTest, ConfirmationAfterSlowClocksDoesNotShortenAHold) {
+  write_to_all("DELETE FROM t WHERE k = 'a'");
+  for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, -72h);
+  simulation.run_for(3s);
+  hold_table();
+  for (size_t node = 0; node < kNodeCount; ++node) set_clock_error(node, 0h);
+  simulation.run_for(3s);
+  ASSERT_OK(run_on_node(0, [](auto& services) { return services.clock->confirm_wall_clock(); }));
+  simulation.run_for(3s);
+  expect_hold_of_one_day();
+}
+
 // A known issue: only reset-purge-fence lowers a hold.
 TEST_F(RestoreHoldTest, KnownIssueFastClocksExtendAHold) {
   write_to_all("DELETE FROM t WHERE k = 'a'");

@@ -35,6 +35,26 @@ TEST(ClockEstimatorTest, EarliestProposalBecomesThePurgeTimeOnceTheClockIsVerifi
   }
 }
 
+TEST(ClockEstimatorTest, BackwardStepCancelsTheLatestSkips) {
+  ClockEstimator estimator(300s);
+  estimator.set_purge_offset(1000s);
+  estimator.confirm_purge_offset(1100s, MonotonicTime());
+  estimator.confirm_purge_offset(1130s, MonotonicTime(50s));
+  const auto postpone_time = [&](int64_t start_seconds) {
+    return postpone_start_time(start_seconds, estimator.get_purge_time()->skips);
+  };
+  EXPECT_EQ(postpone_time(900), 1030);
+  EXPECT_EQ(postpone_time(1050), 1130);
+  EXPECT_EQ(postpone_time(1160), 1180);
+  EXPECT_EQ(postpone_time(1200), 1200);
+  // Release 0.4.0 sends no skips.
+  estimator.merge_purge_time({estimator.get_purge_time()->generation, 1131s});
+  EXPECT_EQ(postpone_time(900), 1030);
+  estimator.set_purge_offset(1091s);
+  EXPECT_EQ(postpone_time(900), 990);
+  EXPECT_EQ(postpone_time(1160), 1160);
+}
+
 TEST(ClockEstimatorTest, OutvotedClockAndJitterDoNotLowerThePurgeTime) {
   ClockEstimator estimator(kMargin);
   estimator.set_purge_offset(0s);
