@@ -191,6 +191,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A broken link failed increments](counters/broken-link-fails-increments.md)
 - [An increment was called invalid after its leader had restarted with fewer cores](counters/increment-to-a-removed-core.md)
 - [Planned operations timed out increments](counters/planned-operations-fail-increments.md)
+- [The drop of an incremented column failed increments of the others](counters/dropped-column-fails-increments.md)
 - [The manual let a quorum read of a counter go back](counters/read-goes-back.md)
 - [A restore after a return to disk images hid new increments](counters/restore-after-disk-images.md)
 - [A restore into a rebuilt cluster hid new increments](counters/restore-into-rebuilt-cluster.md)

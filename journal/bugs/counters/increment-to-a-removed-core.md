@@ -6,4 +6,5 @@
 
 **Fix.** Such a leader counts as unavailable, so the next replica is tried.
 
-**Test.** None shows it. The later [probe of a silent leader](broken-link-fails-increments.md) hides it unless the restart takes under 250 ms or that leader is the last choice. A directed test with planned restarts passed without the fix, and was dropped.
+**Test.** `ForwardedIncrementTest.AvoidsACoreThatARestartHasRemoved`. The later [probe of a silent leader](broken-link-fails-increments.md) hides the bug unless the restart takes under 250 ms or that leader is the last choice.
+So a first test with planned restarts passed without the fix. This one kills the process, and keeps it from reporting its new count.

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
+#include "model/partition_transform.h"
 #include "model/table_change.h"
 #include "model/timestamp_floors.h"
 #include "runtime/process.h"
@@ -71,11 +72,17 @@ ConsistencyLevel select_read_level(ConsistencyLevel write_level) {
   return counts_replicas ? ConsistencyLevel::local_quorum : write_level;
 }
 
-// Whether `partition`, which was made for `source`, is the same write under `target`.
-bool has_same_meaning(const TableSchema& source, const TableSchema* target, Bytes partition) {
+// Whether the columns that both definitions have mean the same under `source` and `target`.
+bool has_same_meaning(const TableSchema& source, const TableSchema* target) {
   return target != nullptr && classify_table_change(source, *target) < TableChange::redefinition &&
-         source.legacy_key_stage == target->legacy_key_stage &&
-         has_written_columns(*target, partition);
+         source.legacy_key_stage == target->legacy_key_stage;
+}
+
+ByteBuffer remove_dropped_cells(const TableSchema& table, Bytes partition) {
+  return transform_partition(
+      parse_partition(partition),
+      {[&](Cell& cell) { return find_column_by_id(table, cell.column_id) != nullptr; },
+       [](Tombstone tombstone) { return tombstone; }, [](Liveness marker) { return marker; }});
 }
 
 }  // namespace
@@ -352,10 +359,13 @@ Task<Result<>> CounterLeader::resend_totals(const TableSchema& table, Mutation t
          co_await cluster_.wait_for_epoch(options.schema_epoch + 1, options.deadline) &&
          co_await cluster_.wait_for_table_release(table.table_id, options.deadline)) {
     const auto map = find_replica_map(totals.key);
-    if (!map || !has_same_meaning(table, directory_.find_table(table.table_id), totals.partition))
-      break;
+    const TableSchema* const new_table = directory_.find_table(table.table_id);
+    if (!map || !has_same_meaning(table, new_table)) break;
+    // The totals include the other counters of their rows, which the change may have dropped.
+    const ByteBuffer partition = remove_dropped_cells(*new_table, totals.partition);
+    if (parse_partition(partition).is_empty()) break;
     options.schema_epoch = cluster_.get_metadata()->get_epoch();
-    Result<> status = co_await writes_.coordinate_write(**map, totals, options);
+    Result<> status = co_await writes_.coordinate_write(**map, {totals.key, partition}, options);
     if (status) co_return status;
     status.error().merge_outcome(error.outcome);
     error = std::move(status.error());

@@ -64,7 +64,7 @@ class CounterLeader {
   Task<Result<>> try_round(const PartitionId& partition_id, Token token, Batch& batch,
                            ResultMemory::Reservation& memory);
   // Call after the write of `totals` has failed with `error`. Completes the write if its cause is a
-  // change of `table` that leaves their meaning unchanged.
+  // change of `table` that leaves the meaning of its remaining columns unchanged.
   Task<Result<>> resend_totals(const TableSchema& table, Mutation totals, RequestOptions options,
                                Error error);
   // Adds the stored data to `counters`: that of this replica, or else that at the level of

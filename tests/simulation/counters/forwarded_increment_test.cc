@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
@@ -150,9 +149,36 @@ TEST_F(ForwardedIncrementTest, AvoidsALeaderBehindABrokenLink) {
   simulation.run_for(8s);
 }
 
-// A known issue: the totals that a leader replicates include its shards of the row's other
-// counters.
-TEST_F(ForwardedIncrementTest, KnownIssueDropOfAnIncrementedColumnFailsOtherIncrements) {
+// Its last answer is so recent that the coordinator sends it deltas without a probe.
+TEST_F(ForwardedIncrementTest, AvoidsACoreThatARestartHasRemoved) {
+  auto& machine = cluster.get_machine(0);
+  const auto restart_with_cores = [&](uint32_t core_count) {
+    machine.kill_process();
+    machine.set_core_count(core_count);
+    cluster.start_node(0);
+  };
+  restart_with_cores(2);
+  ASSERT_NO_FATAL_FAILURE(wait_for_all_nodes());
+  simulation.run_for(5s);
+  start_clients();
+  ASSERT_NO_FATAL_FAILURE(stop_clients());
+  restart_with_cores(1);
+  // The node cannot report its new count.
+  for (const size_t node : {1, 2, 3})
+    simulation.partition_machines(machine, cluster.get_machine(node));
+  is_stopping = false;
+  start_clients();
+  simulation.run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(stop_clients());
+  for (const size_t node : {1, 2, 3}) {
+    simulation.unblock_link(machine, cluster.get_machine(node));
+    simulation.unblock_link(cluster.get_machine(node), machine);
+  }
+  ASSERT_NO_FATAL_FAILURE(wait_for_all_nodes());
+}
+
+// The totals that a leader replicates include its shards of the row's other counters.
+TEST_F(ForwardedIncrementTest, SurvivesTheDropOfAnIncrementedColumn) {
   for (int index = 0; index < 5; ++index) {
     ASSERT_OK(execute_query(fmt::format("ALTER TABLE ks.t ADD c{} counter", index)));
     if (index == 0) start_clients();
@@ -166,10 +192,6 @@ TEST_F(ForwardedIncrementTest, KnownIssueDropOfAnIncrementedColumnFailsOtherIncr
     ASSERT_OK(execute_query(fmt::format("ALTER TABLE ks.t DROP c{}", index)));
     simulation.run_for(50ms);
   }
-  stop_clients();
-  const size_t failure_count = std::exchange(errors, {}).size();
-  EXPECT_EQ(unknown_outcome_count, failure_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0U), "failure_count");
 }
 
 TEST_F(ForwardedIncrementTest, SurvivesChangesOfOtherColumns) {
