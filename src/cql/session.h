@@ -92,7 +92,8 @@ struct Session {
   MarkerRefresh marker_refresh{};
   ClientClock client_clock;
   MonotonicTime connect_time{};
-  uint64_t connection_id = 0;  // See cluster::StatementOrigin. It is set when first needed.
+  uint64_t connection_id = 0;       // See cluster::StatementOrigin. It is set when first needed.
+  int64_t last_role_timestamp = 0;  // The greatest client or assigned one of a role statement.
   // Core 0 reads it before it proposes a schema change, so access it through std::atomic_ref.
   bool has_input_ended = false;
   // If set, returns whether the end of the input has reached this host, even if it is unread.

@@ -1,6 +1,6 @@
 """An alias that has two tables during the upgrade from 0.4.0."""
 
-from contextlib import suppress
+import time
 from pathlib import Path
 
 import pytest
@@ -44,13 +44,50 @@ def test_column_dropped_before_the_upgrade_does_not_return(tmp_path: Path) -> No
         assert select_rows(session, "SELECT v, old FROM ks.features") == [(1, None)]
 
 
-@expect_failure("the read table has the name again, so the upgrade marks no column as outdated")
 def test_column_added_again_before_the_upgrade_has_no_old_values(tmp_path: Path) -> None:
     with run_release_cluster("0.4.0", tmp_path, ClusterOptions(1, 1, "128M")) as cluster:
         drop_column_from_read_table(cluster).execute("ALTER TABLE ks.tuesday ADD old int")
         upgrade_all_nodes(cluster)
         session = cluster.open_session()
-        with suppress(InvalidRequest):
+        with pytest.raises(InvalidRequest, match="may have dropped values"):
             session.execute("ALTER ALIAS ks.features FOR monday ALSO WRITE tuesday")
         rows = select_rows(session, "SELECT old FROM ks.features")
-        assert_promise(rows == [(None,)], f"the dropped column has {rows}")
+        assert rows == [(None,)]
+        for text in (
+            "ALTER ALIAS ks.features FOR tuesday",
+            "TRUNCATE ks.monday",
+            "ALTER ALIAS ks.features FOR tuesday ALSO WRITE monday",
+            "INSERT INTO ks.monday (k, v) VALUES (1, 1)",
+            "ALTER TABLE ks.monday ADD new int",
+            "ALTER TABLE ks.tuesday ADD new int",
+            "ALTER ALIAS ks.features FOR monday ALSO WRITE tuesday",
+        ):
+            session.execute(text)
+        assert select_rows(session, "SELECT v, old FROM ks.features") == [(1, None)]
+
+
+@expect_failure("a late write copies the newer cells of the other table by their column names")
+def test_late_write_copies_no_value_that_was_dropped_before_the_upgrade(tmp_path: Path) -> None:
+    with run_release_cluster("0.4.0", tmp_path, ClusterOptions(1, 1, "128M")) as cluster:
+        session = cluster.open_session()
+        create_keyspace(session, "ks", replication_factor=1)
+        for text in (
+            "CREATE TABLE ks.monday (k int PRIMARY KEY, old int)",
+            "CREATE TABLE ks.tuesday (k int PRIMARY KEY, old int)",
+            "CREATE ALIAS ks.features FOR monday",
+        ):
+            session.execute(text)
+        timestamp = time.time_ns() // 1000
+        for text in (
+            f"INSERT INTO ks.features (k, old) VALUES (1, 42) USING TIMESTAMP {timestamp}",
+            "ALTER ALIAS ks.features FOR monday ALSO WRITE tuesday",
+            "ALTER ALIAS ks.features FOR tuesday ALSO WRITE monday",
+            "ALTER TABLE ks.tuesday DROP old",
+            "ALTER TABLE ks.tuesday ADD old int",
+        ):
+            session.execute(text)
+        upgrade_all_nodes(cluster)
+        session = cluster.open_session()
+        session.execute(f"DELETE FROM ks.features USING TIMESTAMP {timestamp - 1} WHERE k = 1")
+        rows = select_rows(session, "SELECT old FROM ks.features")
+        assert_promise((42,) not in rows, f"the dropped column has {rows}")

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/result_set.h"
 #include "cluster/cluster_service.h"
@@ -76,6 +77,17 @@ class RepeatedStatementTest : public testing::Test, protected ClusterFixture {
     const ByteBuffer frame = make_query_frame(text, timestamp);
     return simulation.run_task(client,
                                [&] { return exchange_frame(*old_connection_, frame.view()); });
+  }
+  // Sends all of `texts` before it waits for their responses.
+  void pipeline_on_old_connection(std::initializer_list<std::string_view> texts) {
+    ByteBuffer frames;
+    int16_t stream = 0;
+    for (const std::string_view text : texts)
+      protocol::append_request_frame(frames, stream++, protocol::QueryRequest{text, {}});
+    simulation.run_task(client, [&]() -> Task<> {
+      for (size_t index = 0; index < texts.size(); ++index)
+        co_await exchange_frame(*old_connection_, index == 0 ? frames.view() : Bytes());
+    });
   }
   void expect_refusal_after(std::string_view text,
                             std::initializer_list<std::string_view> statements) {
@@ -202,6 +214,78 @@ TEST_F(RepeatedStatementTest, RoleStatementYieldsToALaterOneOfItsConnection) {
   EXPECT_TRUE(try_old_connection("ALTER ROLE r WITH LOGIN = false", send_time + 1));
   EXPECT_FALSE(try_old_connection("ALTER ROLE r WITH LOGIN = true", send_time));
   EXPECT_TRUE(try_old_connection("ALTER ROLE r WITH LOGIN = true", send_time + 2));
+}
+
+// The first statement waits for the hash of its password.
+TEST_F(RepeatedStatementTest, PipelinedRoleStatementWithoutATimestampUndoesNoLaterRevocation) {
+  execute_queries({"CREATE ROLE r"});
+  open_old_connection();
+  const auto can_login = [&] {
+    simulation.run_for(1s);
+    return cluster.get_first_core(0)
+        .cluster->get_metadata()
+        ->get_schema()
+        .find_role("r")
+        ->can_login;
+  };
+  pipeline_on_old_connection(
+      {"ALTER ROLE r WITH PASSWORD = 'p' AND LOGIN = true", "ALTER ROLE r WITH LOGIN = false"});
+  EXPECT_FALSE(can_login());
+  pipeline_on_old_connection(
+      {"ALTER ROLE r WITH LOGIN = false", "ALTER ROLE r WITH PASSWORD = 'q' AND LOGIN = true"});
+  EXPECT_TRUE(can_login());
+}
+
+TEST_F(RepeatedStatementTest, DelayedRevocationUndoesNoLaterGrant) {
+  for (const auto& [text, grant] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {"DROP ROLE r", "CREATE ROLE r"},
+           {"ALTER ROLE s WITH LOGIN = false", "CREATE ROLE s WITH LOGIN = true"},
+           {"REVOKE SELECT ON KEYSPACE ks FROM s", "GRANT SELECT ON KEYSPACE ks TO s"},
+           {"ALTER ROLE s WITH SUPERUSER = false", "ALTER ROLE s WITH SUPERUSER = true"},
+           {"ALTER ROLE s WITH LOGIN = false", "ALTER ROLE s WITH LOGIN = true"}}) {
+    open_old_connection();
+    simulation.run_for(10ms);
+    const int64_t send_time = read_client_clock();
+    simulation.run_for(1s);
+    execute_queries({grant});
+    EXPECT_FALSE(try_old_connection(text, send_time)) << text;
+    EXPECT_TRUE(try_old_connection(text, read_client_clock())) << text;
+  }
+}
+
+TEST_F(RepeatedStatementTest, WrongClockBlocksNoRevocationOfANewConnection) {
+  constexpr std::string_view kGrant = "GRANT SELECT ON KEYSPACE ks TO r";
+  constexpr std::string_view kRevocation = "REVOKE SELECT ON KEYSPACE ks FROM r";
+  execute_queries({"CREATE ROLE r"});
+  open_old_connection();
+  simulation.run_for(1min);
+  EXPECT_OK(execute_query(kGrant, read_client_clock() + 10'000'000));
+  EXPECT_TRUE(try_old_connection(kRevocation, read_client_clock()));
+  execute_queries({kGrant});
+  EXPECT_OK(execute_query(kRevocation, read_client_clock() - 10'000'000));
+  execute_queries({kGrant});
+  EXPECT_TRUE(try_old_connection(kRevocation));
+}
+
+// A known issue: its bytes and its arrival equal those of a new statement from a correct clock.
+TEST_F(RepeatedStatementTest, KnownIssueDelayedGrantFromAFastClockUndoesARevocation) {
+  execute_queries({"CREATE ROLE r"});
+  open_old_connection();
+  const int64_t fast_send_time = read_client_clock() + 2'000'000;
+  simulation.run_for(1s);
+  execute_queries({"REVOKE SELECT ON KEYSPACE ks FROM r"});
+  simulation.run_for(1s);
+  const bool is_applied = try_old_connection("GRANT SELECT ON KEYSPACE ks TO r", fast_send_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_applied), "is_applied");
+}
+
+// A known issue: it equals a new revocation, which must take effect.
+TEST_F(RepeatedStatementTest, KnownIssueDelayedRevocationWithoutATimestampUndoesAGrant) {
+  execute_queries({"CREATE ROLE r"});
+  open_old_connection();
+  execute_queries({"GRANT SELECT ON KEYSPACE ks TO r"});
+  const bool is_applied = try_old_connection("REVOKE SELECT ON KEYSPACE ks FROM r");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_applied), "is_applied");
 }
 
 TEST_F(RepeatedStatementTest, DelayedCreationYieldsToTheDropOfAnAbsentRole) {

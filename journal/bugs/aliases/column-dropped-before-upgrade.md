@@ -13,5 +13,13 @@ The raise of the feature level marks both kinds, if the read table has ever lost
 
 **Test.** `test_column_dropped_before_the_upgrade_does_not_return`.
 
-**Still open.** A further model dropped the column and added it again, both under 0.4.0. The read table then has the name, so nothing is marked. Marking every column that is newer than a gap in the ids would stop switches of correct aliases, and was not built.
-The expected failure is `test_column_added_again_before_the_upgrade_has_no_old_values`.
+**Second form.** A further model dropped the column and added it again, both under 0.4.0. The read table then has the name, so nothing was marked, and a switch returned the values.
+Marking every column that is newer than a gap in the ids would mark columns of the `CREATE TABLE` too, and a mark fails every `ALTER TABLE` of the alias.
+
+**Its fix.** 0.4.0 records the epochs of added columns, creations and truncations in the `CreationIndex`. The proposer of a switch refuses it if the read table got a column before level 6 and above a gap,
+and another table's namesake is older than that. It checks all tables that remain, because the evidence leaves with the read table. A new refresh ends the refusal.
+
+**Its cost.** The same entries result from dropping one column and then adding another in the right order. That alias also needs a reload. `test_column_added_again_before_the_upgrade_has_no_old_values` is the test.
+
+**Still open.** A late write copies newer cells from the other table by name, including the dropped ones. Only proposers may use the index, because it can differ between nodes. Omitting the suspected columns would
+misorder late writes in a correct alias, and refusing such writes needs a mark in the log. The expected failure is `test_late_write_copies_no_value_that_was_dropped_before_the_upgrade`.

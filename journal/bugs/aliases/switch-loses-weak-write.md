@@ -13,6 +13,17 @@ One case remains: a write that names the table, runs below a quorum, and is only
 `CREATE ALIAS` could need all replicas, and later direct writes could be raised too. That was designed and not built: it needs a stored mark, so that a daily `CREATE ALIAS IF NOT EXISTS` works beside a dead node,
 and a direct write that overlaps or follows step 1 would be lost all the same.
 
+**Why no fix is complete.** Take two runs in which one replica is cut off. In the first, it has acknowledged a deletion at `ONE` with timestamp 30, before the alias existed. In the second, it has not.
+The other nodes have the same state in both. They get `CREATE ALIAS`, `ALSO WRITE`, a write with timestamp 20, the load and the switch, and must show that row in the second run. That leaves three options:
+
+| Option | Why it fails |
+|---|---|
+| Refuse one of those statements | Both runs refuse it, so no first refresh works beside a dead node. That was a [bug](dead-node-blocks-added-table.md) too |
+| Raise direct writes to a quorum | The deletion preceded the alias, so every table would lose writes at `ONE` beside a cut |
+| Copy the deletion when its replica returns | The alias has shown the row by then, and the old table may be dropped. The replica's log does not tell the deletion from a direct write after step 1, which must reach only the table that it names |
+
+No quorum read could show the deletion before its delivery. So the result equals that of a direct write at that moment.
+
 **Cost.** A write at `ONE` through an alias waits for a second replica. It needed a reachable majority before.
 
 **Tests.** `WeakAliasWriteTest.IsNotAcknowledgedByAnIsolatedReplica` and `AliasDeliveryTest.LateWriteFindsTheWeakWritesOfAFirstTable`. The simulation wrote only at `QUORUM`; with the weak levels, seed 20 of `alias_refresh` lost a row without the fix. `test_late_write_loses_to_a_weak_deletion_that_bypassed_the_alias` is the expected failure of the remaining case.

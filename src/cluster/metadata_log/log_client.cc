@@ -43,8 +43,8 @@ Result<> check_role_order(const MetadataState& state, const DiscardTimeline& tim
   const MetadataEpoch epoch =
       timeline.find_epoch_before_send(origin.arrival_time, origin.max_delay);
   if (origin.connection_id == 0 ||
-      !state.discards.has_later_revocation(change, origin.connection_id, epoch,
-                                           origin.client_timestamp) ||
+      (!state.discards.has_later_revocation(change, origin, epoch) &&
+       !state.discards.has_later_grant(change, origin)) ||
       !state.evaluate_change(SchemaChange(change), state.epoch + 1)) {
     return {};
   }
@@ -545,7 +545,7 @@ Task<Result<ChangeOutcome>> LogClient::decide_change(const Change& change, Monot
         (discards_data(change) || (role_change != nullptr && is_revocation(*role_change)));
     // A delayed statement that has a timestamp must not undo a revocation that has none.
     if (role_change != nullptr && !origin.client_timestamp)
-      origin.client_timestamp = get_wall_microseconds();
+      origin.client_timestamp = origin.assigned_timestamp.value_or(get_wall_microseconds());
   }
   if (!needs_entry) {
     co_return ChangeOutcome{{}, state.epoch, checked.error().code, checked.error().message};

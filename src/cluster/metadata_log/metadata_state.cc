@@ -79,6 +79,8 @@ void apply_command(MetadataState& state, const ChangeCommand<Change>& command) {
       if (const auto* change = std::get_if<RoleChange>(&command.change)) {
         state.discards.record_revocation(*change, command.connection_id, state.epoch,
                                          command.client_timestamp);
+        if (!outcome.error_code && command.client_timestamp)
+          state.discards.record_grant(*change, *command.client_timestamp);
       } else if (needs_statement_order(command.change)) {
         state.discards.record_statement(command.change, command.connection_id, state.epoch,
                                         command.client_timestamp);
@@ -114,6 +116,7 @@ void apply_command(MetadataState& state, const AdmissionCommand& command) {
     if (is_feature_enabled(*schema, Feature::outdated_alias_columns) &&
         !is_feature_enabled(*state.schema, Feature::outdated_alias_columns)) {
       mark_earlier_dropped_columns(*schema);
+      state.outdated_columns_epoch = state.epoch;
     }
     if (is_feature_enabled(*schema, Feature::log_history) && state.history.segments.empty()) {
       state.start_history();

@@ -93,8 +93,10 @@ struct MetadataState {
   uint64_t leader_nonce = 0;  // Of the last entry, or 0 if that is empty.
   CreationIndex creations{};
   DiscardHistory discards{};
+  // Of the entry that enabled Feature::outdated_alias_columns.
+  MetadataEpoch outdated_columns_epoch{};
   WIDECORE_FIELDS(epoch, topology, schema, voters, outcomes, evicted_epoch, file_owner, history,
-                  leader_nonce, creations, discards)
+                  leader_nonce, creations, discards, outdated_columns_epoch)
 
   // Starts `history` at `epoch`. Its first hash covers the table ids, to expose an earlier fork.
   void start_history();

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/checksum.h"
-#include "cluster/schema/statement_order.h"
 
 namespace widecore::cluster {
 namespace {
@@ -104,9 +103,9 @@ void DiscardHistory::record_revocation(const RoleChange& change, uint64_t connec
   for (const uint64_t hash : hashes) add_entry({hash, connection_id, epoch, client_timestamp});
 }
 
-bool DiscardHistory::has_later_revocation(const RoleChange& change, uint64_t connection_id,
-                                          MetadataEpoch epoch,
-                                          std::optional<int64_t> client_timestamp) const {
+bool DiscardHistory::has_later_revocation(const RoleChange& change, const StatementOrigin& origin,
+                                          MetadataEpoch epoch) const {
+  const std::optional<int64_t> client_timestamp = origin.client_timestamp;
   std::vector<uint64_t> hashes = list_attribute_hashes(change, true);
   // A statement that only takes rights away is never refused.
   if (hashes.empty() && change.kind != RoleChange::Kind::create) return false;
@@ -117,9 +116,40 @@ bool DiscardHistory::has_later_revocation(const RoleChange& change, uint64_t con
   return is_later(evicted_epoch_, evicted_timestamp_) ||
          std::ranges::any_of(entries_, [&](const Entry& entry) {
            return is_later(entry.epoch, entry.client_timestamp) &&
-                  (entry.connection_id != connection_id || client_timestamp) &&
+                  (entry.connection_id != origin.connection_id || client_timestamp ||
+                   entry.client_timestamp > origin.assigned_timestamp) &&
                   std::ranges::count(hashes, entry.target_hash) != 0;
          });
+}
+
+void DiscardHistory::record_grant(const RoleChange& change, int64_t timestamp) {
+  RoleChange grant = change;
+  grant.password_hash.reset();  // A new password is a revocation.
+  std::vector<uint64_t> hashes = list_attribute_hashes(grant, true);
+  if (change.kind == RoleChange::Kind::create) hashes.push_back(hash_role(change));
+  for (const uint64_t hash : hashes) {
+    std::erase_if(grants_, [&](const auto& entry) { return entry.first == hash; });
+    grants_.emplace_back(hash, timestamp);
+    if (grants_.size() > kMaxEntryCount) grants_.pop_front();
+  }
+}
+
+// A grant from the future does not count, and neither does one that is further ahead than the
+// connection is old. So no wrong clock can block a revocation on a new connection.
+bool DiscardHistory::has_later_grant(const RoleChange& change,
+                                     const StatementOrigin& origin) const {
+  if (!origin.client_timestamp || !is_revocation(change)) return false;
+  std::vector<uint64_t> hashes = list_attribute_hashes(change, false);
+  hashes.push_back(hash_role(change));
+  const int64_t arrival = get_arrival_microseconds(origin);
+  const int64_t max_delay = to_microseconds(std::min(origin.max_delay, kMaxStatementDelay));
+  if (*origin.client_timestamp < arrival - to_microseconds(2 * kMaxStatementDelay)) return false;
+  return std::ranges::any_of(grants_, [&](const auto& entry) {
+    const auto [hash, timestamp] = entry;
+    return timestamp > *origin.client_timestamp && timestamp <= arrival &&
+           timestamp - *origin.client_timestamp <= max_delay &&
+           std::ranges::count(hashes, hash) != 0;
+  });
 }
 
 bool DiscardHistory::has_repetition(const SchemaChange& change, uint64_t connection_id,

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "cluster/schema/statement_order.h"
 #include "model/schema_change.h"
 #include "runtime/clock.h"
 
@@ -17,7 +18,7 @@ bool is_revocation(const RoleChange& change);
 bool needs_statement_order(const SchemaChange& change);
 
 // The latest logged statements that discard data, including those whose target did not exist, and
-// the latest revocations. Only proposers read it, so it may differ between nodes.
+// the latest revocations and grants. Only proposers read it, so it may differ between nodes.
 class DiscardHistory {
  public:
   static constexpr size_t kMaxEntryCount = 1024;
@@ -34,14 +35,19 @@ class DiscardHistory {
   void record_revocation(const RoleChange& change, uint64_t connection_id, MetadataEpoch epoch,
                          std::optional<int64_t> client_timestamp);
   // Whether `change` would undo a revocation that may have been sent later: one in an
-  // entry after `epoch`, with a greater timestamp if `change` has one.
-  bool has_later_revocation(const RoleChange& change, uint64_t connection_id, MetadataEpoch epoch,
-                            std::optional<int64_t> client_timestamp) const;
+  // entry after `epoch`, with a greater timestamp if `change` has one or shares its connection.
+  bool has_later_revocation(const RoleChange& change, const StatementOrigin& origin,
+                            MetadataEpoch epoch) const;
+  // Records nothing unless `change` creates a role or gives it a right.
+  void record_grant(const RoleChange& change, int64_t timestamp);
+  // Whether `change` would undo a grant with a greater timestamp, of which `origin` may be the
+  // delayed predecessor. A revocation with a current timestamp, or with none, is never one.
+  bool has_later_grant(const RoleChange& change, const StatementOrigin& origin) const;
   MetadataEpoch get_last_epoch() const {
     return entries_.empty() ? MetadataEpoch() : entries_.back().epoch;
   }
 
-  WIDECORE_FIELDS(entries_, evicted_epoch_, evicted_timestamp_)
+  WIDECORE_FIELDS(entries_, evicted_epoch_, evicted_timestamp_, grants_)
 
  private:
   struct Entry {
@@ -57,6 +63,8 @@ class DiscardHistory {
   std::deque<Entry> entries_;                 // The latest is last.
   MetadataEpoch evicted_epoch_;               // It counts for every target.
   std::optional<int64_t> evicted_timestamp_;  // The greatest one.
+  // Target hashes with their timestamps. The latest is last. An evicted one refuses nothing.
+  std::deque<std::pair<uint64_t, int64_t>> grants_;
 };
 
 // When this node learned the entries of its DiscardHistory.

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "cluster/schema/schema_lease.h"
+#include "model/features.h"
 #include "model/quorum_rule.h"
 
 namespace widecore::cluster {
@@ -91,6 +92,31 @@ std::vector<NodeId> select_members(const Topology& topology,
     if (node.state != MemberState::removed && is_selected(node.id)) ids.push_back(node.id);
   }
   return ids;
+}
+
+// Before Feature::outdated_alias_columns, a column could return to the read table while its other
+// tables had the dropped values. Only the read table has evidence of that, so a switch checks all
+// tables that remain.
+Result<> check_outdated_columns(const MetadataState& state, const AlterAlias& change) {
+  const TableSchema& alias =
+      *state.schema->keyspaces.at(change.target.keyspace)->aliases.at(change.target.name);
+  if (change.tables[0].name == alias.target_tables[0]) return {};
+  const MetadataEpoch epoch_limit =
+      is_feature_enabled(*state.schema, Feature::outdated_alias_columns)
+          ? state.outdated_columns_epoch
+          : state.epoch + 1;
+  for (const std::string& name : std::span(alias.target_tables).subspan(1)) {
+    if (std::ranges::count(change.tables, name, &QualifiedName::name) == 0) continue;
+    const ColumnSchema* column =
+        state.creations.find_possibly_outdated_column(alias, name, epoch_limit);
+    if (column == nullptr) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      "alias {0}.{1} cannot switch: before the upgrade to 0.5.0, table {2} lost a "
+                      "column and then got the column {3}, so table {4} may have dropped values in "
+                      "it; remove {4} from the alias, TRUNCATE it, add it, and load it again",
+                      alias.keyspace, alias.name, alias.target_tables[0], column->name, name);
+  }
+  return {};
 }
 
 }  // namespace
@@ -188,7 +214,8 @@ Task<Result<>> SchemaBarrier::check_change(const SchemaChange& change) {
   const MetadataState& state = replica_.get_state();
   const Result<MetadataVersion> version = state.evaluate_change(change, state.epoch + 1);
   if (!version) co_return Result<>();
-  if (std::holds_alternative<AlterAlias>(change)) {
+  if (const auto* alteration = std::get_if<AlterAlias>(&change)) {
+    CO_RETURN_IF_ERROR(check_outdated_columns(state, *alteration));
     co_return co_await wait_for_previous_alias_change(change, *version->schema);
   }
   // A table is also blocked for the placements of its earlier pending changes.

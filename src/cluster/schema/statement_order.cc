@@ -36,16 +36,16 @@ void add_timestamp(std::vector<int64_t>& timestamps, int64_t timestamp) {
   if (timestamps.size() > kMaxPeriodCount) timestamps.erase(timestamps.begin());
 }
 
-int64_t get_arrival_microseconds(const StatementOrigin& origin) {
-  return get_wall_microseconds() - to_microseconds(get_monotonic_time() - origin.arrival_time);
-}
-
 bool replaces_contents(const SchemaChange& change) {
   return std::holds_alternative<TruncateTable>(change) ||
          std::holds_alternative<AlterAlias>(change);
 }
 
 }  // namespace
+
+int64_t get_arrival_microseconds(const StatementOrigin& origin) {
+  return get_wall_microseconds() - to_microseconds(get_monotonic_time() - origin.arrival_time);
+}
 
 void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& change,
                                   Creation creation) {
@@ -184,6 +184,35 @@ bool CreationIndex::is_created_at(const SchemaChange& change, int64_t client_tim
 MetadataEpoch CreationIndex::get_contents_epoch(const QualifiedName& table) const {
   const TableEntry* entry = find_table(table);
   return entry == nullptr ? MetadataEpoch() : entry->contents.epoch;
+}
+
+const ColumnSchema* CreationIndex::find_possibly_outdated_column(const TableSchema& alias,
+                                                                 const std::string& other_table,
+                                                                 MetadataEpoch epoch_limit) const {
+  const TableEntry* read_entry = find_table({alias.keyspace, alias.target_tables[0]});
+  if (read_entry == nullptr) return nullptr;
+  const TableEntry* alias_entry = find_table({alias.keyspace, alias.name});
+  const TableEntry* other_entry = find_table({alias.keyspace, other_table});
+  for (const auto& [name, addition] : read_entry->added_columns) {
+    const ColumnSchema* column = alias.find_column(name);
+    if (column == nullptr || addition.epoch >= epoch_limit) continue;
+    const bool follows_drop =
+        std::cmp_less(std::ranges::count_if(
+                          alias.columns, [&](const auto& other) { return other.id < column->id; }),
+                      column->id);
+    // After each of these entries, the other table has had no value that the read table lacks.
+    MetadataEpoch reset_epoch = read_entry->contents.epoch;
+    if (alias_entry != nullptr) reset_epoch = std::max(reset_epoch, alias_entry->table.epoch);
+    if (other_entry != nullptr) {
+      reset_epoch = std::max(reset_epoch, other_entry->contents.epoch);
+      if (const auto other = other_entry->added_columns.find(name);
+          other != other_entry->added_columns.end()) {
+        reset_epoch = std::max(reset_epoch, other->second.epoch);
+      }
+    }
+    if (follows_drop && reset_epoch < addition.epoch) return column;
+  }
+  return nullptr;
 }
 
 const CreationIndex::TableEntry* CreationIndex::find_table(const QualifiedName& name) const {

@@ -24,7 +24,13 @@ struct StatementOrigin {
   // The age of its connection, which the network cannot have delayed it beyond.
   Duration max_delay = Duration::max();
   uint64_t connection_id = 0;  // Random. 0: the statement is a node's own.
+  // Of a role statement without `client_timestamp`: the node's time, or a later one, so that it
+  // ascends with the role statements of the connection.
+  std::optional<int64_t> assigned_timestamp{};
 };
+
+// Returns `origin.arrival_time` as a Unix time by this node's clock.
+int64_t get_arrival_microseconds(const StatementOrigin& origin);
 
 // The log entry that created an object, or last emptied it.
 struct Creation {
@@ -57,6 +63,12 @@ class CreationIndex {
                      std::span<const Creation> recent_changes) const;
   // Returns the epoch of the last CREATE or TRUNCATE of `table`, or 0 if that is unknown.
   MetadataEpoch get_contents_epoch(const QualifiedName& table) const;
+  // Returns a column that was added to the read table of `alias` before `epoch_limit`, and whose
+  // dropped namesake may have left values in `other_table`, or nullptr. The log has no names of
+  // dropped columns, so any earlier drop from the read table counts.
+  const ColumnSchema* find_possibly_outdated_column(const TableSchema& alias,
+                                                    const std::string& other_table,
+                                                    MetadataEpoch epoch_limit) const;
 
   WIDECORE_FIELDS(keyspaces_, recent_targets_, evicted_timestamps_)
 

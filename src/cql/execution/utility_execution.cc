@@ -10,6 +10,7 @@
 #include "cql/outdated_schema.h"
 #include "cql/system/describe.h"
 #include "cql/system/schema_rows.h"
+#include "runtime/unix_time.h"
 
 namespace widecore::cql {
 namespace {
@@ -140,9 +141,16 @@ Task<Result<>> execute_utility(ExecutionServices& services, ArrivalInterval arri
        (is_destructive || std::holds_alternative<AlterTable>(schema_statement->change) ||
         std::holds_alternative<AlterKeyspace>(schema_statement->change)));
   if (needs_order && session.connection_id == 0) session.connection_id = get_random()() | 1;
-  const cluster::StatementOrigin origin{client_timestamp, arrival.latest,
-                                        get_monotonic_time() - session.connect_time,
-                                        session.connection_id};
+  cluster::StatementOrigin origin{client_timestamp, arrival.latest,
+                                  get_monotonic_time() - session.connect_time,
+                                  session.connection_id};
+  // A statement waits for the hash of its password, so a later one can overtake it.
+  if (role != nullptr) {
+    int64_t& last = session.last_role_timestamp;
+    if (!client_timestamp && last != INT64_MAX) last = std::max(last + 1, get_wall_microseconds());
+    last = std::max(last, client_timestamp.value_or(last));
+    origin.assigned_timestamp = last;
+  }
   const auto precondition = [&, login = session.login](const Schema& schema) -> Result<> {
     RETURN_IF_ERROR(check_statement_age(arrival_time, kMaxAgeAtProposal));
     if (is_destructive) RETURN_IF_ERROR(check_client_is_waiting(session));
