@@ -19,3 +19,21 @@
 
 **Tests.** `CounterTest.DeletionAfterOneFromAFastClockIsRefusedUntilItCoversTheCounter` and `CounterBatchTest.OnlyDeletionsOfCountersWithALaterTimestampAreRefused`.
 The simulation now requires that a successful deletion removes every earlier quorum increment, whatever the clocks show.
+
+**An attempt to end the refusals of overtaken deletions.** Four threads of one Python client deleted one row for 8 s, while eight incremented it, on three nodes of a busy machine. Each figure is from one run.
+
+| Build | Refused with client timestamps | Without |
+|---|---|---|
+| Before | 50 of 3,828 | 3 of 3,662 |
+| "Raise the server's timestamp of an overtaken counter deletion" (a development build) | 42 of 2,730 | 0 of 3,113 |
+
+So nearly all are overtaken before they reach a node. A node then sees a timestamp below a stored tombstone, and an increment above both. Three histories give that:
+
+| The deletion is | It must |
+|---|---|
+| Overtaken | Succeed, with or without the increment |
+| From a slow clock | Remove the increment, or fail |
+| A late copy of one that has succeeded | Leave the increment, or fail |
+
+Only a refusal fits all three. The trial was removed too: a speculative copy without a timestamp that is slow on its coordinator would be raised above the increments that followed the success of its twin.
+The error now names both causes, instead of advising a correction of the clocks.

@@ -5,11 +5,9 @@
 
 #include "model/merge.h"
 #include "model/overriding_items.h"
-#include "model/partition_transform.h"
 #include "model/partition_writer.h"
 #include "replication/coordinator.h"
 #include "runtime/synchronization.h"
-#include "runtime/unix_time.h"
 #include "storage/data_item.h"
 
 namespace widecore::cql {
@@ -18,8 +16,6 @@ namespace {
 constexpr size_t kMaxConcurrentReads = 256;
 // The concurrent reads share this size.
 constexpr size_t kMaxPageBytes = 1_MiB;
-// A timestamp that is further ahead is from a fast clock, and must not spread to other counters.
-constexpr Duration kMaxRaisedTimestampLead = 1s;
 
 // One row of a partition, or its static cells.
 struct CounterRow {
@@ -165,46 +161,14 @@ Task<ByteBuffer> select_later_tombstones(PartitionHeader write_header, EntryCurs
   co_return output;
 }
 
-// Returns only the deletions of `write`.
-ByteBuffer raise_deletion_timestamps(const PartitionView& write, Duration amount) {
-  const auto raise_tombstone = [&](Tombstone tombstone) {
-    if (!tombstone) return tombstone;
-    const Timestamp timestamp = tombstone.timestamp + to_microseconds(amount);
-    return Tombstone{timestamp,
-                     std::max<WallSeconds>(tombstone.deletion_time, timestamp / 1'000'000)};
-  };
-  const auto raise_cell = [&](Cell& cell) {
-    if (!cell.is_deleted) return false;
-    const Tombstone tombstone = raise_tombstone({cell.liveness.timestamp, cell.liveness.expiry});
-    cell.liveness = {tombstone.timestamp, tombstone.deletion_time};
-    return true;
-  };
-  return transform_partition(write,
-                             {raise_cell, raise_tombstone, [](Liveness) { return Liveness(); }});
-}
-
-std::unexpected<Error> make_lag_error(const TableSchema& table, Duration lag, bool is_in_future) {
-  return make_error(
-      ErrorCode::not_ready,
-      "the timestamp of a deletion in counter table {}.{} is {} ms before that of an increment "
-      "which it must remove; {}",
-      table.keyspace, table.name, std::chrono::ceil<std::chrono::milliseconds>(lag).count(),
-      is_in_future
-          ? "send the deletion again after that time, and correct the clocks of the clients"
-          : "a concurrent deletion has overtaken it, or the client's clock is slow; send "
-            "it again with a new timestamp, or with none");
-}
-
 Task<Result<>> complete_partition(replication::Coordinator& coordinator, TableMutation& pending,
                                   replication::RequestOptions options, uint32_t byte_limit,
-                                  bool can_raise_timestamps, ValueArena& arena) {
+                                  ValueArena& arena) {
   const PartitionView write = parse_partition(pending.mutation.partition);
-  Timestamp deletion_timestamp = kMissingTimestamp;
-  storage::visit_items(write, [&](const storage::DataItem& item) {
-    if (item.is_tombstone) deletion_timestamp = std::max(deletion_timestamp, item.timestamp);
-  });
-  if (deletion_timestamp == kMissingTimestamp) co_return Result<>();
-  Duration max_lag{};
+  bool has_deletion = false;
+  storage::visit_items(write,
+                       [&](const storage::DataItem& item) { has_deletion |= item.is_tombstone; });
+  if (!has_deletion) co_return Result<>();
   EntryCursor write_entry(write.entries);
   Tombstone partition_tombstone;
   std::vector<ByteBuffer> later_tombstones;
@@ -236,11 +200,14 @@ Task<Result<>> complete_partition(replication::Coordinator& coordinator, TableMu
         write.header, write_entry, {{.static_cells = stored.header.static_cells}, stored.entries}));
     const Duration lag = co_await measure_page_lag(write, write_entry, stored);
     if (lag > Duration()) {
-      const bool is_in_future =
-          lag > (get_wall_microseconds() - deletion_timestamp) * 1us + kMaxRaisedTimestampLead;
-      if (is_in_future || !can_raise_timestamps)
-        co_return make_lag_error(*pending.table, lag, is_in_future);
-      max_lag = std::max(max_lag, lag);
+      // A concurrent deletion with a later timestamp leaves the same cells as a wrong clock.
+      co_return make_error(
+          ErrorCode::not_ready,
+          "the timestamp of a deletion in counter table {}.{} is {} ms before that of an increment "
+          "which it must remove, because a concurrent deletion has overtaken it or the clocks of "
+          "the clients differ; send it again after that time, with a new timestamp",
+          pending.table->keyspace, pending.table->name,
+          std::chrono::ceil<std::chrono::milliseconds>(lag).count());
     }
     if (later_tombstone_bytes > byte_limit) {
       co_return make_error(
@@ -259,7 +226,6 @@ Task<Result<>> complete_partition(replication::Coordinator& coordinator, TableMu
   }
   add_later_tombstones(co_await select_later_tombstones(write.header, EntryCursor(write.entries),
                                                         {{partition_tombstone}}));
-  if (max_lag > Duration()) add_later_tombstones(raise_deletion_timestamps(write, max_lag));
   if (later_tombstones.empty()) co_return Result<>();
   std::vector<Bytes> versions{pending.mutation.partition};
   versions.insert(versions.end(), later_tombstones.begin(), later_tombstones.end());
@@ -274,8 +240,7 @@ Task<Result<>> complete_partition(replication::Coordinator& coordinator, TableMu
 
 Task<Result<>> complete_counter_deletions(replication::Coordinator& coordinator,
                                           std::span<TableMutation> mutations,
-                                          replication::RequestOptions options,
-                                          bool can_raise_timestamps, ValueArena& arena) {
+                                          replication::RequestOptions options, ValueArena& arena) {
   // This level finds the increments at QUORUM, and at LOCAL_QUORUM in any datacenter.
   options.consistency = ConsistencyLevel::each_quorum;
   options.has_blocking_read_repair = false;
@@ -285,8 +250,8 @@ Task<Result<>> complete_counter_deletions(replication::Coordinator& coordinator,
     std::vector<Task<Result<>>> checks;
     checks.reserve(read_count);
     for (TableMutation& pending : mutations.first(read_count)) {
-      checks.push_back(complete_partition(coordinator, pending, options, kMaxPageBytes / read_count,
-                                          can_raise_timestamps, arena));
+      checks.push_back(
+          complete_partition(coordinator, pending, options, kMaxPageBytes / read_count, arena));
     }
     CO_RETURN_IF_ERROR(co_await when_all_succeed(std::move(checks)));
     mutations = mutations.subspan(read_count);

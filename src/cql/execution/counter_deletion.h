@@ -10,14 +10,11 @@ namespace widecore::cql {
 // `mutations` delete, and succeeds if they remove all of it or repeat a stored deletion. The later
 // tombstones that it finds there may hide such increments, and need not be on a quorum, so it adds
 // them to `mutations`, in `arena`.
-// If the server has assigned the timestamps, no copy can have them. `can_raise_timestamps` then
-// raises them to those of the increments, unless these are in the future.
 // `options` are those of the write. Errors, all with WriteOutcome::not_applied: those of
 // Coordinator::read() and validate_write(). not_ready: a deleted counter would keep an increment,
 // or the later tombstones are too many.
 Task<Result<>> complete_counter_deletions(replication::Coordinator& coordinator,
                                           std::span<TableMutation> mutations,
-                                          replication::RequestOptions options,
-                                          bool can_raise_timestamps, ValueArena& arena);
+                                          replication::RequestOptions options, ValueArena& arena);
 
 }  // namespace widecore::cql

@@ -226,8 +226,8 @@ Task<Result<>> MutationSet::apply_mutations(replication::RequestOptions options)
     if (!key_forms_.empty()) std::ranges::partition(mutations_, has_normalized_key);
   }
   if (has_counter_deletion_) [[unlikely]] {
-    if (Result<> status = co_await complete_counter_deletions(
-            services_.coordinator, mutations_, options_, !has_client_timestamp_, arena_);
+    if (Result<> status = co_await complete_counter_deletions(services_.coordinator, mutations_,
+                                                              options_, arena_);
         !status) {
       co_return co_await recover_from_failure(std::move(status.error()));
     }

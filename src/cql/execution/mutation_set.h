@@ -30,10 +30,7 @@ class MutationSet {
   // INSERT JSON also writes the columns that it does not name.
   void record_json_insert() { has_json_insert_ = true; }
   // Every later increment must find the deletion, so it needs a majority in each datacenter.
-  void record_counter_deletion(bool has_client_timestamp) {
-    has_counter_deletion_ = true;
-    has_client_timestamp_ |= has_client_timestamp;
-  }
+  void record_counter_deletion() { has_counter_deletion_ = true; }
   // The two keys are forms of one partition key; see cql/execution/legacy_keys.h. All legacy keys
   // are then written after the others.
   void record_key_forms(Bytes first, Bytes second) {
@@ -106,7 +103,6 @@ class MutationSet {
   WriteOutcome outcome_ = WriteOutcome::not_applied;  // Of all parts and attempts.
   bool has_json_insert_ = false;
   bool has_counter_deletion_ = false;
-  bool has_client_timestamp_ = false;  // Of such a deletion.
 };
 
 }  // namespace widecore::cql

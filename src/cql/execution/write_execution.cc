@@ -277,7 +277,7 @@ Result<> WriteSet::admit_counter_statement(const ModificationPlan& plan, Timesta
   // A deletion must cover all settled shards, or it could split a statement. The horizon stays a
   // margin before every write that can still arrive.
   const Duration max_lag = services_.options.purge_margin - kSettledCounterOffset * 1us;
-  if (is_deletion(plan)) mutations_.record_counter_deletion(default_timestamp_.has_value());
+  if (is_deletion(plan)) mutations_.record_counter_deletion();
   // Raising a client's timestamp instead would let a repeated copy remove later increments.
   if (is_deletion(plan) && default_timestamp_) {
     const Duration lag = (time_.earliest - std::max<Timestamp>(timestamp, 0)) * 1us;
