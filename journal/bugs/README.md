@@ -138,6 +138,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [After one late key, a caller that computes between its bids lost all keys](clients/computation-counts-as-round-trip.md)
 - [`execute_lookups` kept using a cut-off node](clients/lookups-use-cut-off-node.md)
 - [A TTL started during the coordinator's pause](clients/ttl-starts-in-a-pause.md)
+- [A write without a timestamp was never refused behind a full window](clients/full-window-without-timestamps.md)
 
 ## Clocks
 

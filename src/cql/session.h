@@ -59,6 +59,9 @@ struct ArrivalInterval {
   // Of a write that states it: a Schema::change_count that preceded its sending. It is refused for
   // a table that has changed since.
   uint64_t schema_change_count = UINT64_MAX;
+  // Of a request that arrived just after a large backlog: how long that backlog has waited. Its
+  // client may have held the request as long.
+  Duration backlog_delay{};
 };
 
 // What one execution of a request needs besides its message and its session.

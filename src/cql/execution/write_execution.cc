@@ -127,7 +127,7 @@ class WriteSet {
   // Sets the timeout, and returns the timestamp if the client has chosen one.
   Result<std::optional<Timestamp>> apply_using_clause(const UsingPlan& using_plan);
   // Errors: overloaded: `time_` is too imprecise to give the write a timestamp or an expiry.
-  Result<> check_time_precision() const;
+  Result<> check_time_precision(bool has_ttl) const;
   // Checks that the request may contain `plan`, and limits its `timestamp`.
   // Errors: invalid_argument. not_ready: the timestamp of a deletion is too old or too new.
   Result<> admit_counter_statement(const ModificationPlan& plan, Timestamp& timestamp);
@@ -148,7 +148,7 @@ class WriteSet {
     mutations_.record_timestamp(timestamp);
     if (plan.json) mutations_.record_json_insert();
     if (client_timestamp && !modification.has_ttl()) return {};
-    return check_time_precision();
+    return check_time_precision(modification.has_ttl());
   }
   Result<> add_mutation(const ModificationPlan& plan, const ReplicaMap& replica_map, Bytes key,
                         Bytes partition);
@@ -231,8 +231,9 @@ Result<std::optional<Timestamp>> WriteSet::apply_using_clause(const UsingPlan& u
   return timestamp;
 }
 
-Result<> WriteSet::check_time_precision() const {
-  const Duration imprecision = (time_.latest - time_.earliest) * 1us;
+Result<> WriteSet::check_time_precision(bool has_ttl) const {
+  const Duration imprecision =
+      (time_.latest - time_.earliest) * 1us + (has_ttl ? time_.client_delay : Duration());
   if (imprecision <= WriteTimeEstimator::kTolerance ||
       (imprecision <= timeout_.value_or(default_timeout_) && !time_.is_probably_delayed))
       [[likely]] {

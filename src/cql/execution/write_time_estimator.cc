@@ -47,7 +47,18 @@ WriteTime WriteTimeEstimator::estimate_time(ArrivalInterval arrival,
   time.assigned_timestamp = arrival.assigned_timestamp != 0
                                 ? arrival.assigned_timestamp
                                 : assign_timestamp(now, time.latest, client);
-  if (!client_timestamp) return time;
+  if (!client_timestamp) {
+    if (arrival.backlog_delay == Duration::zero()) [[likely]]
+      return time;
+    // Back-pressure delays every bulk load, and a later timestamp is still that of a concurrent
+    // write. So without a pause, only a TTL makes that delay matter.
+    if (pauses_.is_affected_by_pause(std::min(arrival.latest, monotonic_now))) {
+      time.earliest = std::min(time.earliest, time.latest - to_microseconds(arrival.backlog_delay));
+    } else {
+      time.client_delay = arrival.backlog_delay;
+    }
+    return time;
+  }
   MonotonicTime stall_start_time = arrival.stall_start_time;
   const bool is_after_pause = pauses_.is_affected_by_pause(std::min(arrival.latest, monotonic_now));
   if (is_after_pause) [[unlikely]]

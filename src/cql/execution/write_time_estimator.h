@@ -17,6 +17,8 @@ struct WriteTime {
   // The client timestamp shows a delay above the tolerance in a pause of this core, unless the
   // client has backdated it.
   bool is_probably_delayed = false;
+  // Without a client timestamp: how long back-pressure may have held the write before `earliest`.
+  Duration client_delay{};
 };
 
 // Timestamps writes by arrival. With the time of its execution, a write that has waited, such as

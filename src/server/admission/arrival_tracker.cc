@@ -14,16 +14,23 @@ constexpr Duration kMinStallDuration = 500ms;
 
 cql::ArrivalInterval ArrivalTracker::find_arrival(size_t size) {
   start_sampling();
-  const auto segment = std::ranges::lower_bound(segments_, socket_.get_transport_offset(size), {},
-                                                &Segment::end_offset);
+  const uint64_t offset = socket_.get_transport_offset(size);
+  const auto segment = std::ranges::lower_bound(segments_, offset, {}, &Segment::end_offset);
   const MonotonicTime now = get_monotonic_time();
   cql::ArrivalInterval arrival =
       segment == segments_.end() ? cql::ArrivalInterval{sample_time_, now} : segment->arrival;
   const bool follows_stall = arrival.earliest <= stall_expiry_time_;
   if (follows_stall) arrival.stall_start_time = stall_start_time_;
-  if (now - arrival.latest > kMinStallDuration) {
+  const bool is_backlog_recent = arrival.earliest <= backlog_.expiry_time;
+  if (is_backlog_recent && offset > backlog_.end_offset) arrival.backlog_delay = backlog_.delay;
+  if (const Duration delay = now - arrival.latest; delay > kMinStallDuration) {
     if (!follows_stall) stall_start_time_ = arrival.earliest;
     stall_expiry_time_ = now + cql::PauseDetector::kDrainTime;
+    // A request that has waited is in a segment.
+    const uint64_t end_offset = segments_.back().end_offset;
+    if (end_offset >= offset + kMinWindowBytes && (!is_backlog_recent || delay > backlog_.delay)) {
+      backlog_ = {end_offset, delay, stall_expiry_time_};
+    }
   }
   return arrival;
 }

@@ -44,11 +44,20 @@ class ArrivalTracker {
  private:
   // With this much input in the process, more may be waiting in the kernel.
   static constexpr size_t kMinBacklogBytes = 8_KiB;
+  // Less input fills no receive window.
+  static constexpr size_t kMinWindowBytes = 32_KiB;
 
   // The bytes that arrived between two samples.
   struct Segment {
     uint64_t end_offset = 0;
     cql::ArrivalInterval arrival;
+  };
+
+  // Input that may have filled the receive window while it waited.
+  struct Backlog {
+    uint64_t end_offset = 0;
+    Duration delay{};
+    MonotonicTime expiry_time = MonotonicTime::min();  // It has delayed no later arrival.
   };
 
   cql::ArrivalInterval find_arrival(size_t size);
@@ -62,6 +71,7 @@ class ArrivalTracker {
   // The reader left input unread from the first time on, which affects arrivals up to the second.
   MonotonicTime stall_start_time_;
   MonotonicTime stall_expiry_time_ = MonotonicTime::min();
+  Backlog backlog_;  // The one with the longest delay, until it expires.
   bool is_reader_waiting_ = false;
   Timer timer_{[this] { take_sample(); }};
 };

@@ -183,6 +183,33 @@ TEST_F(WriteArrivalTest, ExpiringWriteThatAFullWindowDelayedIsRefused) {
   EXPECT_THAT(select_values("a"), IsEmpty());
 }
 
+TEST_F(WriteArrivalTest, ExpiringWriteWithoutATimestampThatAFullWindowDelayedIsRefused) {
+  block_connection(WaitLocation::client);
+  send_insert("a", 100, std::nullopt);
+  simulation.run_for(20s);
+  EXPECT_EQ(get_error_code(receive_write_result()), ErrorCode::overloaded);
+  EXPECT_THAT(select_values("a"), IsEmpty());
+  simulation.run_for(3s);
+  send_insert("a", 100, std::nullopt);
+  EXPECT_OK(receive_write_result());
+}
+
+TEST_F(WriteArrivalTest, WriteWithoutATimestampBehindTheFullWindowOfAPausedNodeIsRefused) {
+  for (const Duration pause : std::initializer_list<Duration>{20s, 1500ms}) {
+    pause_coordinator();
+    for (int count = 0; count < 100; ++count) {
+      send_query("SELECT v FROM ks.t WHERE k = 'absent'" + std::string(10_KiB, ' '), 0s,
+                 kOtherStream);
+    }
+    send_query("INSERT INTO ks.t (k, c, v) VALUES ('a', 0, 'x') USING TIMEOUT 2s", std::nullopt);
+    simulation.run_for(pause);
+    resume_coordinator();
+    EXPECT_EQ(receive_write_result().has_value(), pause < 2s);
+    simulation.run_for(5s);
+    EXPECT_EQ(select_values("a").empty(), pause > 2s);
+  }
+}
+
 TEST_F(WriteArrivalTest, ExpiringWriteThatAFullWindowDelayedWithinItsTimeoutIsApplied) {
   send_insert("before", 0, 0s);
   ASSERT_OK(receive_write_result());

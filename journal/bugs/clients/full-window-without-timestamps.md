@@ -1,0 +1,18 @@
+# A write without a timestamp was never refused behind a full window
+
+**Found by** an independent model that tested TTLs and pauses. Release 0.4.0 has it too.
+
+**Symptom.** A client without timestamps sent 1,000 inserts with a TTL of 3 s to a node that was paused for 6 s. The 791 that did not fit into the receive window were dated after the pause,
+so rows returned that had been written elsewhere and had expired. Without a TTL, deleted rows returned. The manual promises `Overloaded`.
+
+**Cause.** Such bytes have an exact arrival time. Only a client timestamp made the node consider the stall before it.
+
+**Fix.** The connection records how long a backlog of 32 KiB or more has waited. What arrives within 2 s after it may be as old, and is refused if that exceeds its timeout.
+Without a pause, only a write with a TTL is.
+
+**Rejected by reasoning.** Counting from the start of the stall, as with client timestamps: it lasts while any request waits for 500 ms, so a bulk load would be refused for no long wait at all.
+Refusing every write under back-pressure: a deep pipeline would fail, although its writes are concurrent with those that they override.
+
+**Cost.** A new write in those 2 s is refused too, because it looks the same.
+
+**Tests.** `WriteArrivalTest.ExpiringWriteWithoutATimestamp*` and `WriteWithoutATimestampBehindTheFullWindowOfAPausedNodeIsRefused`.
