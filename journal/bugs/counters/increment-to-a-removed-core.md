@@ -6,5 +6,5 @@
 
 **Fix.** Such a leader counts as unavailable, so the next replica is tried.
 
-**Test.** `ForwardedIncrementTest.AvoidsACoreThatARestartHasRemoved`. The later [probe of a silent leader](broken-link-fails-increments.md) hides the bug unless the restart takes under 250 ms or that leader is the last choice.
-So a first test with planned restarts passed without the fix. This one kills the process, and keeps it from reporting its new count.
+**Test.** `ForwardedIncrementTest.CoreThatARestartHasRemovedIsUnavailable`. The later [probe of a silent leader](broken-link-fails-increments.md) hides the bug unless the restart takes under 250 ms or that leader is the last choice.
+So two tests with three replicas passed without the fix, one with planned restarts and one with a kill. This one has a single replica, and keeps it from reporting its new count.

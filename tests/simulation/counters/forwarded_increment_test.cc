@@ -149,8 +149,12 @@ TEST_F(ForwardedIncrementTest, AvoidsALeaderBehindABrokenLink) {
   simulation.run_for(8s);
 }
 
-// Its last answer is so recent that the coordinator sends it deltas without a probe.
-TEST_F(ForwardedIncrementTest, AvoidsACoreThatARestartHasRemoved) {
+// The only replica of a key gets its deltas without a probe.
+TEST_F(ForwardedIncrementTest, CoreThatARestartHasRemovedIsUnavailable) {
+  ASSERT_OK(
+      execute_query("CREATE KEYSPACE single WITH replication = {'class': 'SimpleStrategy', "
+                    "'replication_factor': 1}"));
+  ASSERT_OK(execute_query("CREATE TABLE single.t (k int PRIMARY KEY, total counter)"));
   auto& machine = cluster.get_machine(0);
   const auto restart_with_cores = [&](uint32_t core_count) {
     machine.kill_process();
@@ -160,21 +164,27 @@ TEST_F(ForwardedIncrementTest, AvoidsACoreThatARestartHasRemoved) {
   restart_with_cores(2);
   ASSERT_NO_FATAL_FAILURE(wait_for_all_nodes());
   simulation.run_for(5s);
-  start_clients();
-  ASSERT_NO_FATAL_FAILURE(stop_clients());
   restart_with_cores(1);
   // The node cannot report its new count.
   for (const size_t node : {1, 2, 3})
     simulation.partition_machines(machine, cluster.get_machine(node));
-  is_stopping = false;
-  start_clients();
-  simulation.run_for(1s);
-  ASSERT_NO_FATAL_FAILURE(stop_clients());
+  simulation.run_for(500ms);
+  size_t rejection_count = 0;
+  for (int key = 0; key < kKeyCount; ++key) {
+    const std::string text = fmt::format("UPDATE single.t SET total += 1 WHERE k = {}", key);
+    const DirectReply reply = simulation.run_task(cluster.get_client_machine(),
+                                                  [&] { return send_query(kCoordinator, text); });
+    if (reply.message || !reply.message.error().message.contains("core 1 was requested")) continue;
+    ++rejection_count;
+    EXPECT_EQ(reply.message.error().code, ErrorCode::unavailable);
+  }
+  EXPECT_GT(rejection_count, 0U);
   for (const size_t node : {1, 2, 3}) {
     simulation.unblock_link(machine, cluster.get_machine(node));
     simulation.unblock_link(cluster.get_machine(node), machine);
   }
   ASSERT_NO_FATAL_FAILURE(wait_for_all_nodes());
+  start_clients();
 }
 
 // The totals that a leader replicates include its shards of the row's other counters.
