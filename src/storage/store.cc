@@ -567,8 +567,12 @@ Task<Result<ScanResult>> Store::scan_partitions(const ScanCommand& command, Lost
   }
 }
 
+Timestamp Store::find_unflushed_max_timestamp(TableId table_id) const {
+  return components_.memtables.find_max_timestamp(table_id);
+}
+
 Task<Result<Timestamp>> Store::find_max_timestamp(TableId table_id) {
-  Timestamp timestamp = components_.memtables.find_max_timestamp(table_id);
+  Timestamp timestamp = find_unflushed_max_timestamp(table_id);
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is held across an await.
   const TableSnapshot snapshot = components_.tree->get_snapshot(table_id);
   if (has_lost_data() || !snapshot->lost_spans.empty()) {

@@ -120,6 +120,7 @@ class Store {
   // may read the SSTables of earlier releases once. Errors: io_error, corruption (also lost data).
   Task<Result<Timestamp>> find_max_timestamp(TableId table_id);
 
+  Timestamp find_unflushed_max_timestamp(TableId table_id) const;
   bool has_unflushed_data(TableId table_id) const;
   std::vector<TableId> list_unflushed_tables() const;
   // See CommitLog::get_commit_duration().

@@ -16,7 +16,7 @@ The second version counted a whole bucket under the unit of its highest timestam
 
 The third version still failed that model's case with few later deletions. The 5,000 were purged first, and the stray one was then the majority. A majority of what is not yet purged is the wrong evidence.
 The floor now moves to a finer unit only for a bucket that is later than every known use of a coarser one. The evidence is the current floor, and the latest timestamp in seconds and in milliseconds of each SSTable,
-live items included. Those are stored as buckets of size 0, so a table in microseconds has none. Timestamps that are over an hour ahead are ignored, or one of them would stop purging until its time.
+live items included. A fourth model showed that the later writes may all be unflushed, so the memtables' highest timestamp counts too. The others are stored as buckets of size 0, so a table in microseconds has none. Timestamps that are over an hour ahead are ignored, or one of them would stop purging until its time.
 
 Rejected on paper: to count the live bytes of each unit lets a backfill with a constant low timestamp stop all purging. To raise no floor outside microseconds keeps the keys of such tables for ever. To keep the floor below the lowest live timestamp lets one row without a TTL stop all purging.
 

@@ -7,7 +7,7 @@ namespace widecore::convergence {
 FloorCandidates::FloorCandidates(WallSeconds horizon, int64_t max_seconds, Timestamp current_floor)
     : horizon_(horizon), max_seconds_(max_seconds), current_floor_(current_floor) {
   // The items that raised it may have been purged.
-  if (current_floor > 0) record_latest_timestamp(current_floor);
+  record_latest_timestamp(current_floor);
 }
 
 size_t FloorCandidates::get_unit_index(Timestamp timestamp) {

@@ -14,6 +14,8 @@ class FloorCandidates {
   // Only buckets before `horizon` raise the floor, and not past the Unix time `max_seconds`.
   FloorCandidates(WallSeconds horizon, int64_t max_seconds, Timestamp current_floor);
 
+  // Records that the unit of `timestamp` was used at that time.
+  void record_latest_timestamp(Timestamp timestamp);
   // Call it for all SSTables of the table, before find_floor().
   void record_units(const storage::PurgeStatistics& statistics);
   // Returns the floor that one SSTable needs, or kMissingTimestamp.
@@ -25,7 +27,6 @@ class FloorCandidates {
 
   static size_t get_unit_index(Timestamp timestamp);
   static int64_t convert_to_microseconds(Timestamp timestamp);
-  void record_latest_timestamp(Timestamp timestamp);
   // Whether a coarser unit, which the current floor still accepts, was used after `timestamp`.
   bool is_followed_by_coarser_unit(Timestamp timestamp) const;
 

@@ -47,6 +47,7 @@ Task<Timestamp> find_needed_floor(const PurgeCore& core, const TableSchema& tabl
   if (horizon == 0 || max_seconds <= 0) co_return floor;
   const storage::TableSnapshot snapshot = core.store->get_tree().get_snapshot(table.table_id);
   FloorCandidates candidates(horizon, max_seconds, current_floor);
+  candidates.record_latest_timestamp(core.store->find_unflushed_max_timestamp(table.table_id));
   std::vector<const storage::PurgeStatistics*> file_statistics;
   for (const auto& run : snapshot->runs) {
     for (const storage::RunFile& file : run->files) {

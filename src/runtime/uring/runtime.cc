@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "runtime/heap_pressure.h"
+#include "runtime/process.h"
 #include "runtime/uring/memory.h"
 #include "runtime/uring/numa_layout.h"
 #include "runtime/uring/uring_backend.h"
@@ -41,7 +42,15 @@ class ProcessSignals {
     pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr);
   }
 
-  Task<> forward_signals(IoRing& ring, const RuntimeOptions& options) const {
+  // Whether SIGTERM or SIGINT has arrived. Call it after the cores have stopped.
+  bool has_termination_signal() const {
+    sigset_t pending;
+    sigpending(&pending);
+    return has_forwarded_termination_ || sigismember(&pending, SIGTERM) == 1 ||
+           sigismember(&pending, SIGINT) == 1;
+  }
+
+  Task<> forward_signals(IoRing& ring, const RuntimeOptions& options) {
     signalfd_siginfo information{};
     while (true) {
       if (read(descriptor_.get(), &information, sizeof(information)) <= 0) {
@@ -49,6 +58,7 @@ class ProcessSignals {
           io_uring_prep_poll_add(entry, descriptor_.get(), POLLIN);
         });
       } else if (information.ssi_signo == SIGTERM || information.ssi_signo == SIGINT) {
+        has_forwarded_termination_ = true;
         co_return get_current_core().termination_signal.set();
       } else if (options.handle_signal) {
         options.handle_signal(static_cast<int>(information.ssi_signo));
@@ -59,6 +69,7 @@ class ProcessSignals {
  private:
   sigset_t previous_mask_{};
   FileDescriptor descriptor_;
+  bool has_forwarded_termination_ = false;
 };
 
 Result<> validate_options(const RuntimeOptions& options) {
@@ -169,7 +180,7 @@ void stop_worker_threads(RuntimeContext& context) {
 }
 
 Result<> run_cores(RuntimeContext& context, const std::function<Task<int>()>& main_task,
-                   const std::optional<ProcessSignals>& signals) {
+                   std::optional<ProcessSignals>& signals) {
   ASSIGN_OR_RETURN(const std::vector<ArenaId> arenas, reserve_memory(context.options));
   std::vector<Result<>> results(context.options.core_count);
   std::barrier all_cores(context.options.core_count);
@@ -205,7 +216,7 @@ Result<int> run_runtime(const RuntimeOptions& options, std::function<Task<int>()
 
   RuntimeOptions resolved_options = options;
   if (options.auxiliary_cpus.empty()) resolved_options.auxiliary_cpus = get_available_cpus();
-  const auto context = std::make_unique<RuntimeContext>(std::move(resolved_options));
+  auto context = std::make_unique<RuntimeContext>(std::move(resolved_options));
   context->auxiliary_thread.start_thread("auxiliary", context->options.auxiliary_cpus);
   context->resolver_thread.start_thread("resolver", context->options.auxiliary_cpus);
   for (CoreId core = 0; core < options.core_count; ++core) {
@@ -222,7 +233,11 @@ Result<int> run_runtime(const RuntimeOptions& options, std::function<Task<int>()
   set_heap_budget(0, 1);
   stop_worker_threads(*context);
   RETURN_IF_ERROR(std::move(result));
-  return *context->get_exit_status();
+  const int exit_status = *context->get_exit_status();
+  context.reset();
+  if (exit_status == kReexecutionExitStatus && signals && signals->has_termination_signal())
+    return EXIT_FAILURE;
+  return exit_status;
 }
 
 std::vector<int> get_available_cpus() {

@@ -205,6 +205,21 @@ TEST_P(CoarseUnitTest, OnlyDeletionInAFinerUnitDoesNotRefuseLaterWrites) {
   EXPECT_THAT(select_values("b"), ElementsAre("value"));
 }
 
+TEST_P(CoarseUnitTest, UnflushedLaterWriteKeepsItsUnit) {
+  delete_with_default_timestamp();
+  for (size_t node = 0; node < kNodeCount; ++node) flush_node(node);
+  write_to_all(fmt::format("INSERT INTO t (k, c, v) VALUES ('a', 1, 'x') USING TIMESTAMP {}",
+                           get_time() / GetParam()));
+  advance_clocks(2 * kMargin + 1s);
+  ASSERT_OK(run_round("a"));
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    std::ignore = run_on_node(node, [](CoreServices& services) {
+      return services.purge->get_floor_service().raise_floors();
+    });
+  }
+  write_to_all(format_insert("b", get_time() / GetParam()));
+}
+
 // Partition c is on another core than the deletion.
 TEST_P(CoarseUnitTest, KnownIssueLaterWriteOnAnotherCoreDoesNotKeepItsUnit) {
   delete_with_default_timestamp();
