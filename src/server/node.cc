@@ -605,7 +605,6 @@ Task<> Node::drain() {
   co_await drain_requests();
   co_await run_on_all_cores(
       [&] { return get_services().coordinator->drain_forwarded_requests(deadline); });
-  co_await get_services().topology->prepare_stop();
   co_await get_services().recovery->prepare_stop();
   co_await get_services().cluster->announce_liveness(cluster::Liveness::down);
   co_await run_on_all_cores([&] { return get_services().store->save_cache_keys(); });

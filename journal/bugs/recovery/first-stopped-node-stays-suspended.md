@@ -6,12 +6,11 @@
 
 **Cause.** The first stop looks like a [planned reboot](planned-reboot-is-not-suspended.md), so that node is suspended after 10 s. Its resumption needs the metadata quorum.
 
-**Fix.** Two rules, because the third stop can be the last with a metadata quorum, and a node that stopped earlier does not learn of it:
+**Partial fix.** A drained node gets 5 minutes if its datacenter has other nodes, one or two replicas, and lacks most voters. So `LOCAL_QUORUM` no longer fails there.
 
-- A draining node that has seen two others drain in the last 5 minutes ends their suspensions. It passes that entry on when it starts again.
-- A drained node gets 5 minutes if its datacenter has other nodes, one or two replicas, and lacks most voters.
-
-**Why no write is missed.** The entry is the one that the node itself commits if it has missed no transition, and it may crash right after that. It voids waivers, and permits nothing without verification.
+**A fix that was undone.** In "Let the first node of a cluster's stop serve without most voters", a draining node that had seen two others drain in the last 5 minutes also ended their suspensions.
+An independent model then stopped one of five nodes for repair, and rebooted the other four 25 s later. The resumption had voided their waivers, and only a verified node can save a new one.
+So 55 to 62% of the `QUORUM` reads failed until an operator acted. That is worse than one node that refuses clients until most voters run. The rule also missed stops that were simultaneous.
 
 | Rejected | Reason |
 |---|---|
@@ -19,8 +18,8 @@
 | End the suspension at the second stop | That stop may be a planned reboot, which needs its waiver |
 | End suspensions of any age | Rebooting a rack would void the waivers for a node that is under repair |
 
-**Cost.** In both cases no waiver covers the drained node for 5 minutes, as in release 0.4.0. Such a drain takes up to 1 s longer.
+**Cost.** No waiver covers such a drained node for 5 minutes, as in release 0.4.0.
 
-**Still open.** Nodes that crashed, or stopped over 5 minutes earlier, stay suspended, as does the first one if only the second starts with it. `SuspensionTest.KnownIssueDatacenter*` shows the long stop.
+**Still open.** Nodes that crashed, or stopped over 5 minutes earlier, stay suspended, as does the first one in any other datacenter. `SuspensionTest.KnownIssueDatacenter*` and `KnownIssueFirstStopped*` show that.
 
-**Tests.** `SuspensionTest.FirstStoppedNodeServesWithoutMostVoters` and `DatacenterWithTwoReplicasStartsWithoutMostVoters`. `OneFurtherDrainKeepsASuspension` and `FurtherDrainsKeepTheSuspensionOfALongOutage` guard the last two rows.
+**Tests.** `SuspensionTest.DatacenterWithTwoReplicasStartsWithoutMostVoters`. `AllOtherNodesRebootSoonAfterAPlannedStop` has the case that the undone rule broke.

@@ -13,9 +13,6 @@ constexpr Duration kSuspensionDelay = 10s;
 // suspended replicas would leave a range without a quorum until most voters have started again.
 constexpr Duration kClusterStopSuspensionDelay = 5min;
 constexpr Duration kMaxResumptionCommitDuration = 1s;
-constexpr Duration kStopResumptionTimeout = 1s;
-// With this many other drained nodes, the local drain can be the last with a metadata quorum.
-constexpr size_t kMinClusterStopDrainCount = 2;
 // With fewer nodes, one more failure would usually leave no metadata quorum for the resumption.
 constexpr ptrdiff_t kMinNodeCount = 5;
 // The nodes of a failed rack return together, and each resumption is an entry of the metadata log.
@@ -123,46 +120,11 @@ Task<Result<>> SuspensionManager::resume_local_node() {
   co_return Result<>();
 }
 
-Task<> SuspensionManager::prepare_stop() {
-  stop_resumptions_.spawn(resume_drained_nodes());
-  co_await stop_resumptions_.wait_until(get_monotonic_time() + kStopResumptionTimeout);
-}
-
-// The first node of a cluster's stop looks like a planned reboot, and is suspended. Its own
-// resumption would be the same entry of the log, since it has missed no transition.
-Task<> SuspensionManager::resume_drained_nodes() {
-  cluster::ClusterService& cluster = context_.get_cluster();
-  const auto metadata = context_.get_metadata();
-  const cluster::Topology& topology = metadata->get_topology();
-  std::vector<NodeId> drained_nodes;
-  for (const auto& [id, up_time] : last_up_times_) {
-    if (topology.nodes[id].is_participant() && cluster.has_announced_stop(id) &&
-        get_monotonic_time() - up_time < kClusterStopSuspensionDelay) {
-      drained_nodes.push_back(id);
-    }
-  }
-  if (drained_nodes.size() < kMinClusterStopDrainCount ||
-      !is_feature_enabled(metadata->get_schema(), Feature::blocking_suspensions)) {
-    co_return;
-  }
-  for (const NodeId id : drained_nodes) {
-    if (topology.is_active(id) || !is_placement_unchanged(topology, id)) continue;
-    if (co_await cluster.change_topology(cluster::ResumeNode{id, topology.placement_epoch})) {
-      log_info("ended the suspension of {}, because the cluster may be stopping",
-               context_.format_node(id));
-    }
-  }
-}
-
 Task<> SuspensionManager::run_loop() {
   while (true) {
     co_await sleep_for(kPollPeriod);
     const auto consensus = co_await context_.get_cluster().get_consensus_status();
     const auto metadata = context_.get_metadata();
-    for (const cluster::NodeInfo& node : metadata->get_nodes()) {
-      if (context_.get_cluster().is_node_up(node.id))
-        last_up_times_[node.id] = get_monotonic_time();
-    }
     const bool can_suspend = can_suspend_nodes(*metadata);
     if (can_suspend && consensus.leader == metadata->get_local_node_id()) {
       co_await suspend_down_nodes(consensus.voters);

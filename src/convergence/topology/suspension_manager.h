@@ -24,13 +24,9 @@ class SuspensionManager {
   // Errors: not_ready: it is drained, or its commit log is stalled. Those of
   // ClusterService::change_topology().
   Task<Result<>> resume_local_node();
-  // Call before the node announces its stop. If the whole cluster may be stopping, it ends the
-  // suspensions of the nodes that were drained just before, so that they can serve without voters.
-  Task<> prepare_stop();
 
  private:
   Task<> run_loop();
-  Task<> resume_drained_nodes();
   Task<> suspend_down_nodes(std::vector<NodeId> voters);
   Task<> suspend_local_node_if_stalled();
   // The longest time for which a core has been waiting for one write of its commit log.
@@ -41,8 +37,6 @@ class SuspensionManager {
   const Duration read_timeout_;
   bool is_started_ = false;
   std::map<NodeId, MonotonicTime> down_times_;  // Of active nodes, while the local node leads.
-  std::map<NodeId, MonotonicTime> last_up_times_;
-  WaitGroup stop_resumptions_;
 };
 
 }  // namespace widecore::convergence

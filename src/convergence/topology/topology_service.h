@@ -35,9 +35,6 @@ class TopologyService {
   // node has left the ring; a decommissioned node's peers serve it until then.
   Task<> wait_until_removed(std::function<Task<>()> drain_clients);
 
-  // See SuspensionManager::prepare_stop().
-  Task<> prepare_stop() { return suspensions_.prepare_stop(); }
-
   // See TransitionParticipant::discard_foreign_data().
   Task<Result<>> discard_foreign_data() { return participant_.discard_foreign_data(); }
 

@@ -238,7 +238,7 @@ TEST_F(SuspensionTest, KnownIssueDatacenterStartsWithoutMostVotersAfterALongStop
                           "count_failed_reads");
 }
 
-TEST_F(SuspensionTest, FirstStoppedNodeServesWithoutMostVoters) {
+TEST_F(SuspensionTest, KnownIssueFirstStoppedNodeRefusesClientsWithoutMostVoters) {
   start_datacenters(4, 3, make_settings(3, 3));
   write_all_keys(1);
   simulation_.run_for(5s);
@@ -251,8 +251,21 @@ TEST_F(SuspensionTest, FirstStoppedNodeServesWithoutMostVoters) {
   }
   for (const size_t index : {4, 5, 6}) start_node(index);
   simulation_.run_for(40s);
-  ASSERT_TRUE(has_recovered(6));
-  EXPECT_EQ(count_failed_reads(6, ConsistencyLevel::local_quorum, 2), 0);
+  EXPECT_GT(count_failed_reads(6, ConsistencyLevel::local_quorum, 2), 0);
+  EXPECT_EQ(count_failed_reads(5, ConsistencyLevel::local_quorum, 2), 0);
+}
+
+TEST_F(SuspensionTest, AllOtherNodesRebootSoonAfterAPlannedStop) {
+  start_nodes(5);
+  terminate_process(4);
+  ASSERT_TRUE(wait_for_suspension_count(1, 20s));
+  simulation_.run_for(15s);
+  for (const size_t index : {3, 2, 1, 0}) {
+    terminate_process(index);
+    machines_[index]->cut_power();
+  }
+  for (const size_t index : {0, 1, 2, 3}) start_node(index);
+  for (const size_t index : {0, 1, 2, 3}) ASSERT_NO_FATAL_FAILURE(wait_for_recovery(index));
 }
 
 TEST_F(SuspensionTest, OneFurtherDrainKeepsASuspension) {
