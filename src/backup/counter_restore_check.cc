@@ -8,6 +8,7 @@
 #include "backup/table_selection.h"
 #include "base/checksum.h"
 #include "cluster/cluster_service.h"
+#include "model/counter_cells.h"
 #include "model/features.h"
 #include "model/merge.h"
 #include "model/partition_transform.h"
@@ -22,41 +23,51 @@ namespace {
 
 constexpr Duration kReadTimeout = 10s;
 
-// Calls `inspect_item(timestamp, is_deletion)` for each cell and tombstone of `partition`.
-void inspect_items(Bytes partition, absl::FunctionRef<void(Timestamp, bool)> inspect_item) {
+// Calls `inspect_item(timestamp)` for each cell and tombstone of `partition`.
+void inspect_items(Bytes partition, absl::FunctionRef<void(Timestamp)> inspect_item) {
   const auto inspect_cell = [&](Cell& cell) {
-    inspect_item(cell.liveness.timestamp, cell.is_deleted);
+    inspect_item(cell.liveness.timestamp);
     return false;
   };
   const auto inspect_tombstone = [&](Tombstone tombstone) {
-    if (tombstone) inspect_item(tombstone.timestamp, true);
+    if (tombstone) inspect_item(tombstone.timestamp);
     return Tombstone();
   };
   transform_partition(parse_partition(partition),
                       {inspect_cell, inspect_tombstone, [](Liveness) { return Liveness(); }});
 }
 
-// Restored tombstones have negative timestamps, and do not count.
-bool has_deletion_before(Bytes partition, Timestamp limit) {
+// Restored tombstones have negative timestamps, and do not count. Those from an inaccurate clock
+// count up to `max_lead` after `limit`.
+bool has_deletion_before(Bytes partition, Timestamp limit, Timestamp max_lead) {
   bool is_found = false;
-  inspect_items(partition, [&](Timestamp timestamp, bool is_deletion) {
-    is_found |= is_deletion && timestamp >= 0 && timestamp < limit;
-  });
+  const auto inspect_tombstone = [&](Tombstone tombstone) {
+    const bool is_inaccurate =
+        tombstone.deletion_time >= tombstone.timestamp / 1'000'000 + kInaccurateDeletionSeconds;
+    is_found |=
+        tombstone.timestamp >= 0 && tombstone.timestamp < limit + (is_inaccurate ? max_lead : 0);
+    return Tombstone();
+  };
+  const auto inspect_cell = [&](Cell& cell) {
+    if (cell.is_deleted) inspect_tombstone({cell.liveness.timestamp, cell.liveness.expiry});
+    return false;
+  };
+  transform_partition(parse_partition(partition),
+                      {inspect_cell, inspect_tombstone, [](Liveness) { return Liveness(); }});
   return is_found;
 }
 
 bool has_unlowered_item(Bytes partition) {
   bool is_found = false;
-  inspect_items(partition, [&](Timestamp timestamp, bool) { is_found |= timestamp >= 0; });
+  inspect_items(partition, [&](Timestamp timestamp) { is_found |= timestamp >= 0; });
   return is_found;
 }
 
 // Returns how often the lowest timestamp of `partition` was lowered, or 2 if it was more often.
 size_t count_restores(Bytes partition) {
   Timestamp min_timestamp = 0;
-  inspect_items(partition, [&](Timestamp timestamp, bool) {
-    min_timestamp = std::min(min_timestamp, timestamp);
-  });
+  inspect_items(partition,
+                [&](Timestamp timestamp) { min_timestamp = std::min(min_timestamp, timestamp); });
   if (min_timestamp < -kCounterTimestampShift) return 2;
   return min_timestamp < 0 ? 1 : 0;
 }
@@ -251,6 +262,9 @@ struct EarlierRestores {
   Timestamp max_start_time = kMissingTimestamp;  // Of the backups with lowered timestamps.
   // The same for those of other tables, or of other columns of the same names.
   std::optional<Timestamp> max_other_start_time;
+  // The same, but only for those that a deletion of this source may precede despite its timestamp.
+  std::optional<Timestamp> max_overlapping_start_time;
+  bool has_overlapping_deletions = false;  // The reverse: one of theirs may precede this snapshot.
 };
 
 Task<Result<EarlierRestores>> collect_earlier_restores(const BackupServices& services,
@@ -281,6 +295,15 @@ Task<Result<EarlierRestores>> collect_earlier_restores(const BackupServices& ser
       if (!is_same_source || has_replaced_column(table, *target.source)) {
         restores.max_other_start_time =
             std::max(restores.max_other_start_time, std::optional(get_start_time(origin)));
+        // A newer table with a later snapshot counts as a successor, as after a TRUNCATE.
+        const Timestamp own_start = get_start_time(target.origin);
+        const Timestamp other_start = get_start_time(origin);
+        if (own_start <= other_start || target.source->table_id < table.source_id) {
+          restores.max_overlapping_start_time =
+              std::max(restores.max_overlapping_start_time, std::optional(other_start));
+        }
+        restores.has_overlapping_deletions |=
+            other_start <= own_start || table.source_id < target.source->table_id;
       }
       if (is_same_source) {
         void_hashes.insert(table.counter_evidence.void_receipts_hash);
@@ -364,7 +387,8 @@ Task<Result<CounterEvidence>> check_target_sources(const BackupServices& service
 }
 
 // A deletion that follows the start of the other source's snapshots may remove their increments.
-Task<Result<>> check_deletions_of_other_sources(const BackupServices& services,
+// Its client's clock may have been ahead by `max_lead`.
+Task<Result<>> check_deletions_of_other_sources(const BackupServices& services, Timestamp max_lead,
                                                 RestoreLedger& ledger,
                                                 const std::vector<Snapshot>& chain,
                                                 const RestoreTarget& target,
@@ -373,8 +397,13 @@ Task<Result<>> check_deletions_of_other_sources(const BackupServices& services,
                       co_await collect_earlier_restores(services, ledger, target));
   if (!restores.max_other_start_time) co_return Result<>();
   const TableSchema& table = *target.table;
+  const Timestamp stored_limit =
+      get_start_time(target.origin) + (restores.has_overlapping_deletions ? max_lead : 0);
+  Timestamp source_limit = *restores.max_other_start_time;
+  if (restores.max_overlapping_start_time)
+    source_limit = std::max(source_limit, *restores.max_overlapping_start_time + max_lead);
   const auto extract_stored_deletions = [&](Bytes page) {
-    return extract_deletions_before(page, get_start_time(target.origin) - kCounterTimestampShift);
+    return extract_deletions_before(page, stored_limit - kCounterTimestampShift);
   };
   const auto has_deletion = [&](Bytes page) {
     return !parse_partition(extract_stored_deletions(page)).is_empty();
@@ -383,8 +412,8 @@ Task<Result<>> check_deletions_of_other_sources(const BackupServices& services,
                       co_await search_table(services, table, has_deletion));
   const auto inspect_part = [&](Bytes key, Bytes part) -> Task<Result<>> {
     const ByteBuffer converted = target.converter.convert_partition(part, get_wall_seconds(), 0);
-    const ByteBuffer deletions = extract_deletions_before(
-        converted, *restores.max_other_start_time - kCounterTimestampShift);
+    const ByteBuffer deletions =
+        extract_deletions_before(converted, source_limit - kCounterTimestampShift);
     CO_ASSIGN_OR_RETURN(bool is_hidden,
                         co_await search_deleted_totals(services, table, key, deletions));
     if (!is_hidden && has_stored_deletions) {
@@ -448,8 +477,8 @@ Task<Result<>> check_unrelated_deletions(BackupContext& context, RestoreLedger& 
   const BackupServices& services = context.get_services();
   for (const auto& [source_id, target] : targets) {
     if (target.converter.lowers_timestamps()) {
-      CO_RETURN_IF_ERROR(
-          co_await check_deletions_of_other_sources(services, ledger, chain, target, progress));
+      CO_RETURN_IF_ERROR(co_await check_deletions_of_other_sources(
+          services, to_microseconds(context.purge_margin), ledger, chain, target, progress));
     } else if (is_counter_table(*target.table) && source_id == target.table->table_id) {
       CO_RETURN_IF_ERROR(co_await check_deletions_of_dropped_columns(chain, target, progress));
     }
@@ -574,17 +603,16 @@ Task<Result<>> check_counter_deletions(BackupContext& context, RestoreLedger& le
     // The restore of a later snapshot has searched for these deletions too.
     if (restores.max_start_time >= start_time) continue;
     const auto has_earlier_deletion = [&](Bytes part) {
-      return has_deletion_before(part, start_time);
+      return has_deletion_before(part, start_time, to_microseconds(context.purge_margin));
     };
     CO_ASSIGN_OR_RETURN(const bool has_deletion,
                         co_await search_table(services, table, has_earlier_deletion));
     if (!has_deletion) continue;
     co_return make_error(
         ErrorCode::conflict,
-        "nothing was restored: counter table {} has deletions from before the snapshot, which "
-        "would also hide the later increments of the snapshot; TRUNCATE it first, restore --into a "
-        "new "
-        "table, or accept that with --allow-purged-deletions",
+        "nothing was restored: counter table {} has deletions from before the snapshot, or from a "
+        "wrong clock, which would also hide the later increments of the snapshot; TRUNCATE it "
+        "first, restore --into a new table, or accept that with --allow-purged-deletions",
         format_table_name(table));
   }
   co_return Result<>();

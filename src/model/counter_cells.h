@@ -28,6 +28,11 @@ inline constexpr size_t kCounterValueSize = 16;
 // that a read may omit are below that limit, and those that can still arrive are not.
 inline constexpr Timestamp kSettledCounterOffset = 2'000'000;
 
+// A deletion whose timestamp is further ahead of its coordinator's clock gets a deletion time that
+// is kInaccurateDeletionSeconds after that timestamp. So a restore knows that it may be earlier.
+inline constexpr Timestamp kMaxAccurateDeletionLead = 100'000;
+inline constexpr int64_t kInaccurateDeletionSeconds = 2;
+
 struct CounterBase {
   uint64_t group_id = 0;
   uint64_t min_generation = 0;

@@ -34,6 +34,7 @@ from harness.cluster import (
     wait_for_transition,
     wait_until,
 )
+from harness.known_issues import assert_promise, expect_failure
 from harness.releases import PREVIOUS_RELEASE, run_release_cluster, wait_until_upgraded
 
 FIRST_RELEASE_WITH_COUNTERS = "0.4.0"
@@ -136,6 +137,55 @@ def test_fast_client_deletes_its_counter_during_the_upgrade(tmp_path: Path) -> N
         new_session.execute("UPDATE ks.t SET total += 1 WHERE k = 1")
         old_session.execute("DELETE FROM ks.t WHERE k = 1")
         assert select_rows(old_session, "SELECT total FROM ks.t") == []
+
+
+def test_undone_truncation_hides_no_increment_during_the_upgrade(tmp_path: Path) -> None:
+    options = ClusterOptions(3, 1, "128M")
+    with run_release_cluster(FIRST_RELEASE_WITH_COUNTERS, tmp_path, options) as cluster:
+        upgraded_node = cluster.nodes[0]
+        create_keyspace(cluster.open_session(), "ks")
+        cluster.open_session().execute("CREATE TABLE ks.t (k int PRIMARY KEY, total counter)")
+        cluster.close_sessions()
+        cluster.stop_node_safely(upgraded_node)
+        cluster.start_node(upgraded_node)
+        session = cluster.open_session(upgraded_node)
+        for text in (
+            "UPDATE ks.t SET total += 1000 WHERE k = 1",
+            "DELETE FROM ks.t WHERE k = 1",
+            "UPDATE ks.t SET total += 5 WHERE k = 1",
+            "TRUNCATE ks.t",
+            "UPDATE ks.t SET total += 100 WHERE k = 1",
+        ):
+            session.execute(text)
+        for node in cluster.nodes:
+            [name] = node.run_admin_command("list-snapshots")
+            node.run_admin_command("restore", "--name", name)
+        assert select_rows(session, "SELECT total FROM ks.t") == [(105,)]
+
+
+@expect_failure("before feature level 6, a restore neither lowers timestamps nor checks deletions")
+def test_deletion_in_the_target_hides_no_increment_during_the_upgrade(tmp_path: Path) -> None:
+    options = ClusterOptions(3, 1, "128M")
+    with run_release_cluster(FIRST_RELEASE_WITH_COUNTERS, tmp_path, options) as cluster:
+        upgraded_node = cluster.nodes[0]
+        create_keyspace(cluster.open_session(), "ks")
+        cluster.close_sessions()
+        cluster.stop_node_safely(upgraded_node)
+        cluster.start_node(upgraded_node)
+        session = cluster.open_session(upgraded_node)
+        for text in (
+            "CREATE TABLE ks.source (k int PRIMARY KEY, total counter)",
+            "CREATE TABLE ks.target (k int PRIMARY KEY, total counter)",
+            "UPDATE ks.source SET total += 1 WHERE k = 0",
+            "DELETE FROM ks.target WHERE k = 1",
+            "UPDATE ks.source SET total += 100 WHERE k = 1",
+        ):
+            session.execute(text)
+        for node in cluster.nodes:
+            node.run_admin_command("snapshot", "--name=daily", "--table=ks.source")
+            node.run_admin_command("restore", "--name=daily", "--into=ks.target")
+        rows = select_rows(session, "SELECT total FROM ks.target WHERE k = 1")
+        assert_promise(rows == [(100,)], f"the restored counter has {rows}")
 
 
 @pytest.mark.parametrize(

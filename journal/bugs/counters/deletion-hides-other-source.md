@@ -13,3 +13,14 @@ The increments are not merged. Omitting the tombstones would revive the cells of
 A cluster restore into such a table needs `--allow-purged-deletions`, which skips this check.
 
 **Tests.** `CounterGenerationTest.IncrementsThatARestoredDeletion*` and `DeletionThatWouldHide*`. `DeletionOfALaterGeneration*` is their control.
+
+**Two gaps**, which an independent model found by attacking that fix. Release 0.4.0 restored the sum in both.
+
+| Gap | Fix | Test |
+|---|---|---|
+| During the upgrade, a leader dated groups in the past while restores lowered nothing and checked nothing. Undoing one `TRUNCATE` gave 5 instead of 105 | Before level 6, a group is not before the process's first increment of its table. A refusal would miss the restore on a node of 0.4.0 | `test_undone_truncation_hides_no_increment_during_the_upgrade` |
+| A deletion from a client that was 20 s fast seemed to follow the other snapshot, and passed both checks | A timestamp up to `purge_margin_s` after a snapshot counts as before it: in the target if its deletion time marks a wrong clock, and in another source unless that is newer and has the later snapshot | `CounterGenerationTest.DeletionFromAFastClock*` |
+
+The first version counted every deletion of the target in those five minutes, and refused the restores of two existing tests. So a coordinator now adds 2 s to the deletion time of a timestamp that is over 100 ms ahead.
+A restore renews deletion times, so that mark is lost between sources. Their exception keeps the undoing of two truncations possible, but also admits a newer table that existed beside the other.
+Dating each group at the present before level 6, as 0.4.0 does, would also cover a restore into another table. It was rejected by reasoning: a static total would get a raised shard for each new row, and fail at 16,384.

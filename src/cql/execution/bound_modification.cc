@@ -4,6 +4,7 @@
 #include "cql/outdated_schema.h"
 #include "cql/value/json.h"
 #include "cql/value/number.h"
+#include "model/counter_cells.h"
 #include "model/partition_writer.h"
 #include "model/read_command.h"
 #include "model/table_options.h"
@@ -68,8 +69,10 @@ Result<> BoundModification::bind_times(Timestamp timestamp, TtlOrigin ttl_origin
       std::max(std::min(now, ttl_origin.first_attempt_time) + ttl, ttl_origin.min_expiry);
   times_ = {{timestamp, ttl == 0 ? 0 : expiry, ttl}, {timestamp, now}};
   // Reads omit a tombstone by its deletion time, and later increments must still follow it then.
-  if (plan_.has_counter_table && timestamp / 1'000'000 > now) [[unlikely]] {
-    times_.tombstone.deletion_time = timestamp / 1'000'000;
+  if (plan_.has_counter_table && timestamp > 0) [[unlikely]] {
+    const bool is_clock_fast = timestamp > context_.now_microseconds + kMaxAccurateDeletionLead;
+    times_.tombstone.deletion_time = std::max<int64_t>(
+        now, timestamp / 1'000'000 + (is_clock_fast ? kInaccurateDeletionSeconds : 0));
   }
   return {};
 }

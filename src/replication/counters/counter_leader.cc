@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "cluster/clock/clock_gate.h"
+#include "model/features.h"
 #include "model/partition_transform.h"
 #include "model/table_change.h"
 #include "model/timestamp_floors.h"
@@ -169,9 +170,20 @@ Result<CounterWriter> CounterLeader::get_writer(TableId table_id) {
   }
   while (incarnation_ == 0) incarnation_ = get_random()();
   RETURN_IF_ERROR(update_lineage());
+  Timestamp min_timestamp = lineage_.start_microseconds;
+  if (is_feature_enabled(cluster_.get_metadata()->get_schema(), Feature::counter_restores)) {
+    first_increment_times_.clear();
+  } else {
+    // A restore does not lower timestamps yet, so the groups of a table must be above the
+    // tombstones of the one that a TRUNCATE has replaced.
+    const Timestamp now = get_wall_microseconds();
+    Timestamp& first_time = first_increment_times_.try_emplace(table_id, now).first->second;
+    first_time = std::min(first_time, now);
+    min_timestamp = std::max(min_timestamp, first_time);
+  }
   // With the table id, a restore into another table brings no shards of its writers.
   return CounterWriter{compute_hash(serialize(lineage_.id), table_id.get_value()), incarnation_,
-                       lineage_.start_microseconds};
+                       min_timestamp};
 }
 
 // A total repeats earlier increments, so it must not arrive after a tombstone that covers them has

@@ -97,6 +97,8 @@ class CounterLeader {
   SharedRowSetCache shared_row_sets_;
   const MonotonicTime start_time_ = get_monotonic_time();
   StoreLineage lineage_;
+  // Before Feature::counter_restores: when this process first led an increment of each table.
+  std::map<TableId, Timestamp> first_increment_times_;
   size_t unsynced_write_count_ = 0;  // Of rounds, which other replicas may have already.
   uint64_t incarnation_ = 0;
   uint64_t discard_count_ = 0;  // Of the store, at the start of the incarnation.

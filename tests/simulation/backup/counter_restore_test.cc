@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
 #include "backup/snapshot_format.h"
+#include "protocol/request.h"
+#include "runtime/unix_time.h"
 #include "simulation/backup/cluster_backup_fixture.h"
+#include "simulation/framework/direct_request.h"
 
 namespace widecore::server {
 namespace {
@@ -160,6 +163,18 @@ class CounterGenerationTest : public BackupFixture {
     increment_counter(100);
     return {first_name, truncate_table()};
   }
+  void delete_with_fast_clock() {
+    const auto send_deletion = [&] {
+      protocol::QueryRequest query{"DELETE FROM ks.t WHERE k = 1",
+                                   {.consistency = ConsistencyLevel::all}};
+      query.parameters.default_timestamp = get_wall_microseconds() + to_microseconds(4min);
+      ByteBuffer frame;
+      protocol::append_request_frame(frame, 0, query);
+      return simulation::send_direct_request(cluster_.get_machine(0).get_address(),
+                                             std::move(frame), 30s);
+    };
+    ASSERT_OK(simulation_.run_task(cluster_.get_client_machine(), send_deletion).message);
+  }
   void add_column_again() {
     run_on_all_nodes("snapshot", {{"name", "backup"}});
     execute_queries({"ALTER TABLE ks.t DROP x", "ALTER TABLE ks.t ADD x counter"});
@@ -188,6 +203,28 @@ TEST_F(CounterGenerationTest, DeletionThatWouldHideRestoredIncrementsIsRefused) 
   run_on_all_nodes("restore", {{"name", second_name}});
   expect_refusal(first_name, "restored from another table");
   expect_total(100);
+}
+
+TEST_F(CounterGenerationTest, DeletionFromAFastClockHidesNoLaterGeneration) {
+  delete_with_fast_clock();
+  increment_counter(5);
+  const std::string first_name = truncate_table();
+  increment_counter(100);
+  const std::string second_name = truncate_table();
+  for (const auto& names : {std::array{first_name, second_name}, {second_name, first_name}}) {
+    run_on_all_nodes("restore", {{"name", names[0]}});
+    expect_refusal(names[1], "restored from another table");
+    truncate_table();
+  }
+}
+
+TEST_F(CounterGenerationTest, DeletionFromAFastClockHidesNoLaterSnapshotOfAnotherTable) {
+  delete_with_fast_clock();
+  execute_queries({"CREATE TABLE ks.source (k int PRIMARY KEY, x counter)",
+                   "UPDATE ks.source SET x += 100 WHERE k = 1"});
+  run_on_all_nodes("snapshot", {{"name", "backup"}, {"table", "ks.source"}});
+  EXPECT_THAT(get_command_error(0, "restore", {{"name", "backup"}, {"into", "ks.t"}}),
+              HasSubstr("has deletions from before the snapshot"));
 }
 
 TEST_F(CounterGenerationTest, DeletionOfALaterGenerationRemovesTheEarlierIncrements) {
