@@ -351,6 +351,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Scans under a partition tombstone stopped all writes of a core](overload/partition-tombstone-blocks-writes.md)
 - [A frozen core blocked the requests of other cores](overload/frozen-core-blocks-other-cores.md)
 - [A frozen core still blocked metadata after a join, and calls that it had begun](overload/frozen-core-during-a-call-or-join.md)
+- [A new connection hung beside a frozen core 0](overload/handshake-awaits-first-core.md)
 - [Fragmentation took a node beyond its memory limit](overload/fragmentation-exceeds-memory-limit.md)
 - [A short burst left all cache misses late during a disk overload](overload/burst-inflates-read-depth.md)
 - [Shedding of cache misses never ended for bounded clients](overload/miss-shedding-never-ends.md)

@@ -52,4 +52,4 @@ An answer without it would be the answer of a dead replica, and `RollbackOfWrite
 ## A test that hung once
 
 On an overloaded machine, `test_schema_statement_is_refused_before_any_effect` once got no response, and the statement was applied after the thaw. The node had logged no frozen core, and 18 further runs passed.
-The harness froze the newest thread with the core's name, and a new I/O worker has that name until it first runs. It now takes the oldest. That cause is a guess: a frozen core that holds a lock of the allocator would look the same.
+The harness froze the newest thread with the core's name, and a new I/O worker has that name until it first runs. It now takes the oldest. That guess was wrong: the test hung again, because of the [end of a handshake](../bugs/overload/handshake-awaits-first-core.md).

@@ -18,8 +18,10 @@ Task<> cancel_login_on_core(CoreId core, std::shared_ptr<Authenticator::Attempt>
   co_await run_on_core(core, [&] { attempt->cancel_login(); });
 }
 
-Task<> release_slot(std::unique_ptr<security::ConnectionLimiter::Slot>& slot) {
-  co_await run_on_core(0, [&] { slot.reset(); });
+using SlotPointer = std::unique_ptr<security::ConnectionLimiter::Slot>;
+
+Task<> release_slot(std::shared_ptr<SlotPointer> slot) {
+  co_await run_on_core(0, [&] { slot->reset(); });
 }
 
 }  // namespace
@@ -68,16 +70,19 @@ Task<> CqlAcceptor::accept_connections(Listener& listener, CoreSelection selecti
 Task<> CqlAcceptor::serve_on_core(CoreId core, AcceptedConnection connection) {
   ++connection_counts_[core];
   const auto attempt = std::make_shared<Authenticator::Attempt>(connection.get_remote_address().ip);
-  auto slot = co_await handshake_limiter_.admit_connection(connection);
+  // The connection may end before its release_slot() has run.
+  const auto slot = std::make_shared<SlotPointer>();
+  *slot = co_await handshake_limiter_.admit_connection(connection);
   bool is_evicted = false;
-  slot->set_eviction_handler([&] {
+  (*slot)->set_eviction_handler([&] {
     is_evicted = true;
     ++evicted_count_;
     spawn(cancel_login_on_core(core, attempt));
   });
-  const PendingLogin pending_login{*attempt, [&] { return release_slot(slot); }};
+  const PendingLogin pending_login{*attempt, [&] { spawn(release_slot(slot)); }};
   co_await run_on_core(
       core, [&] { return servers_[core]->serve_connection(std::move(connection), pending_login); });
+  slot->reset();
   if (is_evicted) --evicted_count_;
   --connection_counts_[core];
 }

@@ -119,7 +119,7 @@ Task<> CqlConnection::read_frames(const PendingLogin& pending_login) {
                                      {.operation = protocol::OperationKind::login});
       }
     }
-    if (!is_ready && handshake_.is_complete()) co_await pending_login.report_completion();
+    if (!is_ready && handshake_.is_complete()) pending_login.report_completion();
     co_await yield_if_needed();
   }
 }

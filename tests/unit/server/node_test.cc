@@ -150,6 +150,31 @@ TEST_F(NodeTest, UnresolvableSeedStopsOnlyANewNode) {
   }
 }
 
+TEST_F(NodeTest, ConnectionServesIfTheFirstCoreStopsDuringItsHandshake) {
+  SimulatedMachine& machine = *machines_.emplace_back(&simulation_.add_machine({.core_count = 2}));
+  Node* node = nullptr;
+  machine.start_process([&] {
+    node = new Node({.data_directory = "/data",
+                     .seeds = {machine.get_name()},
+                     .listen_address = machine.get_address()});
+    return node->run_until_terminated();
+  });
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return node && node->get_state() == NodeState::serving; }, 1min));
+  run_client([&]() -> Task<> {
+    const Socket first_core_socket = co_await open_connection();
+    Socket socket = (co_await connect_to(get_address(Configuration().cql_port))).value();
+    co_await sleep_for(100ms);
+    machine.pause_core(0);
+    protocol::append_startup_frame(socket.get_output(), 0, {});
+    EXPECT_EQ((co_await read_frame(socket)).value().header.opcode, Opcode::ready);
+    send_query(socket, "USE system");
+    EXPECT_TRUE(co_await socket.wait_for_input(1, get_monotonic_time() + 10s));
+  });
+  machine.resume_process();
+  simulation_.run_for(1s);
+}
+
 TEST_F(NodeTest, RequestsInFlightAreBoundedAndAllComplete) {
   constexpr int kRequestCount = 5000;
   start_nodes(2, {.max_queue_delay_ms = 0ms});
