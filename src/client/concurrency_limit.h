@@ -38,6 +38,7 @@ class ConcurrencyLimit {
   // and does nothing for a while after a limit has had no effect.
   void start(Duration target_latency, double results_per_second, MonotonicTime now,
              MonotonicTime end_time = kNoDeadline);
+  void stop() { state_.reset(); }
   bool is_active(MonotonicTime now) const { return state_ && now < state_->expiry_time; }
 
   // Returns nothing if a request may be sent, or else the time at which to report its rejection.

@@ -10,6 +10,11 @@ constexpr Duration kLookupTargetLatency = 1200us;
 
 // Requests that take about the target latency even on an idle path would keep a limit active.
 constexpr Duration kMaxLimitDuration = 10s;
+// The limit of a path ends after that time only once nearly all calls of the session have ended, as
+// between the bursts of a sequential caller. With a long timeout, an open loop rarely gets there.
+constexpr size_t kBurstCallCountDivisor = 8;
+constexpr Duration kMaxSequentialLimitDuration = 2s;
+constexpr Duration kMinLongTimeout = 20ms;
 
 constexpr Duration kMaxEvidenceAge = 1s;
 
@@ -60,8 +65,7 @@ bool PathThrottle::matches_shared_evidence(Duration min_overload_latency, Monoto
 void PathThrottle::start_limit(Duration min_overload_latency, double results_per_second,
                                MonotonicTime now) {
   const Duration target = std::min(min_overload_latency, timeout_) / 2;
-  limit_.start(std::max(target, kLookupTargetLatency), results_per_second, now,
-               now + kMaxLimitDuration);
+  limit_.start(std::max(target, kLookupTargetLatency), results_per_second, now);
   start_time_ = now;
 }
 
@@ -69,7 +73,14 @@ std::optional<MonotonicTime> PathThrottle::check_admission(RequestKind kind, Dur
                                                            size_t session_call_count,
                                                            MonotonicTime now) {
   timeout_ = timeout;
-  session_call_count_ = session_call_count;
+  const size_t previous_call_count = std::exchange(session_call_count_, session_call_count);
+  const bool is_burst_start =
+      session_call_count <= std::max<size_t>(1, previous_call_count / kBurstCallCountDivisor);
+  if (is_burst_start && limit_.is_active(now) &&
+      now - start_time_ >=
+          (timeout >= kMinLongTimeout ? kMaxSequentialLimitDuration : kMaxLimitDuration)) {
+    limit_.stop();
+  }
   if (shared_evidence_) {
     const Duration min_overload_latency =
         get_min_overload_latency(kind, timeout, session_call_count);

@@ -8,10 +8,14 @@
 has a constant number of calls. This one got its delayed rejections at its timeout, and sent the next burst within the probe.
 
 **Fix.** A limit also ends if the session's calls fall to half during the probe, and their peak does not exceed that of the 120 ms before. The delayed rejections of an open loop always raise that peak, because the limit bounds it.
-That needs a delay of two target latencies, so it does not apply to timeouts under 2.4 ms or over 120 ms. Every limit now ends after 10 s, as that of a core already did.
+That needs a delay of two target latencies, so it does not apply to timeouts under 2.4 ms or over 120 ms.
+A limit that has lasted for 2 s, or 10 s with a short timeout, also ends when nearly all calls of the session have just ended.
 
 The first version compared only the peaks. A unit test showed that it then ended the limit of a session with a constant number of calls that all time out.
 
-**Cost.** Under a lasting overload of the network, each session lets its queue grow again once in 10 s. That was not measured at scale.
+The second version ended every limit after 10 s. A further model showed that this is shorter than a queue of writes needs to drain: at twice a link's capacity, 11,483 and 14,239 writes succeeded in 100 s instead of
+about 19,200. It also showed that a caller with one `IN` query in each call has too few rejections for the peak rule, and waited for up to 8 s. With the present rule, 19,774 writes succeeded, and that caller recovered within 3 s.
 
-**Test.** `SequentialBurstTest`. Its cases of 50 and 300 ms fail without the fix.
+**Cost.** An open loop so sparse that its session often has no call loses its limit every 2 s, and must find the overload again. That was not measured at scale.
+
+**Test.** `SequentialBurstTest`. Its cases of 50 and 300 ms fail without the fix. `PathThrottleTest.LimitLastsUntilTheSessionHasNoOtherCall` fails with the second version.

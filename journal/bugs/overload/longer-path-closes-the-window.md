@@ -13,7 +13,10 @@ The first version let each connection decide alone. In `SparseConnectionsKeepThe
 The second version passed in the simulator, but relapsed every 6 s on real processes. Wrong guesses: that TCP's congestion window needed a target of twice the base, and that an idle probe had reset it.
 A trace showed single acknowledgements after 3 to 120 ms, whose origin is unknown, and each one reset the base. Now only a probe of an uncongested connection does. The case then had no timeout after its sixth second.
 
-**What remains.** Finding the base takes several round trips: in the simulator, 720 of 2,400 lookups timed out in the first 8 s at 250 ms, and 1,545 at 400 ms. A queue of other traffic that keeps
+The third version accepted any number of connections. A further model overloaded a link with 100, whose single lookups alone exceeded the target. Their queue became the base, and the results within 1 s fell
+from 73-83% of the capacity to 38-55%. A base is now accepted only with at most eight congested connections on the core, which restored 69-80%.
+
+**What remains.** With more connections the bug is unchanged: one core cannot tell the two cases apart without an experiment. Finding the base takes several round trips: in the simulator, 720 of 2,400 lookups timed out in the first 8 s at 250 ms, and 1,545 at 400 ms. A queue of other traffic that keeps
 varying around the target, or another congested client of the core, can prevent it. Beside scans that filled a link's queue, about half of the lookups still timed out; 0.4.0 had no timeouts after 6 s.
 
-**Test.** `CongestedConnectionTest.DelayThatTheLookupsDoNotCauseFailsNoneForLong`.
+**Tests.** `CongestedConnectionTest.DelayThatTheLookupsDoNotCauseFailsNoneForLong` and `QueueOfManyConnectionsIsNoBaseDelay`.

@@ -18,6 +18,8 @@ constexpr Duration kTargetDelay = 200ms;
 // All windows of the core must have been that small for a while, or its own queue may be the cause.
 constexpr int kBaseDelaySampleCount = 3;
 constexpr Duration kMinLoneWindowDuration = 500ms;
+// With more congested connections, one lookup on each can fill a link.
+constexpr size_t kMaxBaseDelayConnectionCount = 8;
 constexpr size_t kMinPageBytes = 16_KiB;
 
 constexpr Duration kPollInterval = 5ms;
@@ -186,6 +188,7 @@ void LookupThrottle::update_base_delay(Duration delay, bool is_late) {
   if (is_late && congestion.window == 1 && congestion.unacknowledged_count == 0) {
     congestion.min_lone_delay = std::min(congestion.min_lone_delay, delay);
     if (++congestion.lone_late_count < kBaseDelaySampleCount ||
+        monitor_.get_connection_count() > kMaxBaseDelayConnectionCount ||
         monitor_.get_time_since_shared_window() < kMinLoneWindowDuration + delay) {
       return;
     }

@@ -214,6 +214,12 @@ TEST_F(CongestedConnectionTest, SparseConnectionsKeepTheirThroughput) {
                                  4s);
 }
 
+// One lookup on each connection takes longer than the target delay.
+TEST_F(CongestedConnectionTest, QueueOfManyConnectionsIsNoBaseDelay) {
+  expect_capacity_under_overload(add_client(/*connections_per_core=*/28), 2, kLowBytesPerSecond,
+                                 10s);
+}
+
 TEST_F(CongestedConnectionTest, UnpreparedLookupsAreShedToo) {
   Client& client = add_client();
   client.is_prepared = false;

@@ -319,7 +319,7 @@ TEST_P(SequentialBurstTest, LimitEndsAfterLateResults) {
 
 INSTANTIATE_TEST_SUITE_P(Timeouts, SequentialBurstTest,
                          testing::Values(BurstCase{20ms, 2s}, BurstCase{50ms, 2s},
-                                         BurstCase{100ms, 2s}, BurstCase{300ms, 11s}));
+                                         BurstCase{100ms, 2s}, BurstCase{300ms, 3s}));
 
 TEST_F(NetworkShortageTest, PausesCauseNoRejection) {
   run_period(1000, 1s);

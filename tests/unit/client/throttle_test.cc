@@ -40,6 +40,26 @@ TEST(PathThrottleTest, OverloadOfOneNodeLimitsOnlyNodesWithAnOldAndLongQueue) {
   });
 }
 
+TEST(PathThrottleTest, LimitLastsUntilTheSessionHasNoOtherCall) {
+  Simulation simulation(1);
+  simulation.run_task(simulation.add_machine({}), [] {
+    PathThrottle throttle;
+    MonotonicTime now = MonotonicTime() + 1h;
+    size_t call_count = 100;
+    for (; !throttle.is_active(now); now += 10ms) {
+      ASSERT_LT(++call_count, 1000);
+      ASSERT_FALSE(throttle.check_admission(RequestKind::write, 1s, call_count, now));
+      throttle.record_request();
+      throttle.record_result(RequestKind::write, now - 2s, now);
+    }
+    for (const MonotonicTime end_time = now + 30s; now < end_time; now += 1ms) {
+      ASSERT_TRUE(throttle.check_admission(RequestKind::write, 1s, ++call_count, now));
+      throttle.record_result(RequestKind::write, now - 375ms, now);
+    }
+    EXPECT_FALSE(throttle.check_admission(RequestKind::write, 1s, 1, now));
+  });
+}
+
 // Returns whether the throttle starts a limit while the calls grow to `max_call_count`. Each call
 // adds 100 ms to the latency.
 bool starts_limit(size_t max_call_count, Duration timeout) {
