@@ -19,6 +19,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A refresh halved the size limit of a logged batch](aliases/refresh-halves-batch-limit.md)
 - [The replay of a late batch hid live rows for a time](aliases/replay-hides-live-rows.md)
 - [The replay of a late batch overwrote loaded rows](aliases/replay-raises-copied-items.md)
+- [A switch hides a failed write that was read](aliases/switch-hides-failed-write.md)
 - [A switch lost the writes of another datacenter](aliases/switch-loses-other-datacenter.md)
 - [A switch lost writes at `ONE`](aliases/switch-loses-weak-write.md)
 - [A table that was added again returned deleted rows](aliases/table-added-again.md)
@@ -447,6 +448,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [The node that stopped first stayed suspended](recovery/first-stopped-node-stays-suspended.md)
 - [A decommission held core 0 of each gaining node for seconds](recovery/quadratic-loss-list.md)
 - [A rebuild ignored a replica whose removal was then cancelled](recovery/rebuild-during-cancelled-removal.md)
+- [A rebuild is reported as complete before that is saved](recovery/rebuild-reported-before-saved.md)
 - [A rebuilt node relayed no writes until its next start](recovery/rebuilt-node-relays-nothing.md)
 - [A replica with a corrupt block and a damaged one waited for each other](recovery/redundant-loss-waits-for-damaged-replica.md)
 - [A replaced machine took its identity back](recovery/replaced-machine-takes-identity-back.md)

@@ -68,4 +68,6 @@ So the aim of 200 events without such a failure was not met in one run.
 - Bids are `IN` queries on one connection. The C++ client is not part of the load.
 - A refresh repeats its statements until they succeed, so their failures are printed but not counted. No read checks that a write has reached the other datacenter, except those at `ALL`.
 
-A review found two excuses of these runs too broad. An increment may fail within 1 s of a replica's planned stop too, and a read through the alias may go back behind a failed write even without a switch.
+A review by another model found two excuses of these runs too broad. An increment could fail within 1 s of a replica's planned stop too, and a read through the alias could go back behind any failed write, even without a switch.
+Now an outage that began with `SIGTERM` excuses no increment. A read may lack only a failed write that earlier reads returned, and only if a switch separates it from each of them; that is an [open bug](../bugs/aliases/switch-hides-failed-write.md).
+The runs above were not repeated with these checks. A fault of any of the three replicas still excuses an increment, because the client cannot tell which one led it.

@@ -55,6 +55,7 @@ def list_serving_addresses(status: Mapping[str, Any]) -> set[str]:
 class Interval:
     start: float
     end: float = math.inf
+    is_planned: bool = False  # An outage that began with SIGTERM.
 
 
 @dataclass(eq=False)
@@ -109,9 +110,9 @@ class Member:
     def is_in_outage(self) -> bool:
         return bool(self.outages) and self.outages[-1].end == math.inf
 
-    def begin_outage(self) -> None:
+    def begin_outage(self, is_planned: bool = False) -> None:
         if not self.is_in_outage():
-            self.outages.append(Interval(time.monotonic()))
+            self.outages.append(Interval(time.monotonic(), is_planned=is_planned))
 
     def try_command(self, command: str) -> Any:
         """Returns the result of an admin command without parameters, or None if it fails."""
@@ -219,7 +220,7 @@ class Fleet:
 
     def stop_process(self, member: Member, signal_number: int = signal.SIGKILL) -> None:
         assert member.process and member.process.poll() is None, f"{member} has exited"
-        member.begin_outage()
+        member.begin_outage(is_planned=signal_number == signal.SIGTERM)
         member.process.send_signal(signal_number)
         exit_status = member.process.wait(RECOVERY_TIMEOUT_S)
         member.process = None

@@ -75,6 +75,8 @@ class Load:
         self, fleet: Fleet, rate: int, weights: Mapping[str, int] = DEFAULT_WEIGHTS
     ) -> None:
         self.history: list[Operation] = []
+        # Each lasts from the first attempt of an ALTER ALIAS with a new read table to its success.
+        self.alias_switches: list[Interval] = []
         self.counters = Counters()
         self.request_counts: Counter[str] = Counter()
         # Failed increments that a replica may have been executing when it failed.
@@ -174,12 +176,16 @@ class Load:
         )
 
     def _is_interrupted_increment(self, failure: Failure) -> bool:
-        """No coordinator may repeat an increment that a replica may have received."""
+        """No coordinator may repeat an increment that a replica may have received.
+
+        A planned stop interrupts none, because the replica drains first.
+        """
         operation = failure.operation
         if failure.request_kind != "increment" or operation.outcome != Outcome.UNKNOWN:
             return False
         return any(
-            operation.start - DETECTION_DELAY_S <= outage.start <= operation.end
+            not outage.is_planned
+            and operation.start - DETECTION_DELAY_S <= outage.start <= operation.end
             for replica in self._find_replicas(operation, operation.user)
             for outage in replica.outages
             + self._fleet.link_outages[frozenset((replica.rack, failure.coordinator.rack))]

@@ -266,7 +266,10 @@ class EventPairs:
         for statements in inserts.values():
             self._repeat_statement(f"BEGIN UNLOGGED BATCH {statements} APPLY BATCH", "EACH_QUORUM")
         for read_table, other_table in ((new, old), (old, new), (new, old)):
+            switch = Interval(time.monotonic())
+            self._load.alias_switches.append(switch)
             self._repeat_statement(f"ALTER ALIAS {ALIAS} FOR {read_table} ALSO WRITE {other_table}")
+            switch.end = time.monotonic()
             time.sleep(0.5)
         self._repeat_statement(f"ALTER ALIAS {ALIAS} FOR {new}")
         self._repeat_statement(f"DROP TABLE IF EXISTS faults.{old}")

@@ -1,15 +1,17 @@
 """Runs events in sequence, and checks the requests of each."""
 
+import math
 import random
 import re
 import time
 from collections.abc import Callable, Iterable, Iterator
 
 from campaign.events import Events, print_step
+from campaign.fleet import Interval
 from campaign.load import PROPAGATION_DELAY_S, Failure, Load
 from campaign.requests import ALIAS
 from campaign.scheduling import SchedulingMonitor
-from faults.checker import Promise, Violation, find_violations
+from faults.checker import Violation, find_violations
 from faults.history import Operation, Outcome
 
 SAMPLED_USER_COUNT = 200
@@ -76,23 +78,27 @@ def run_events(events: Events, load: Load, schedule: Iterable[Callable[[], None]
     return problems
 
 
-def may_lack_failed_alias_write(violation: Violation, history: Iterable[Operation]) -> bool:
-    """A failed write through the alias may be in only one table, so a switch can hide it."""
-    read = violation.operation
-    if (read.table, violation.promise) != (ALIAS, Promise.MONOTONIC_READS):
+def may_lack_failed_alias_write(
+    violation: Violation, history: Iterable[Operation], switches: Iterable[Interval]
+) -> bool:
+    """Whether `violation` is the known issue that a switch hides a failed write that was read.
+
+    It is not if it remains without the reads that a switch separates from the violating one.
+    """
+    read, write = violation.operation, violation.missing_write
+    if read.table != ALIAS or not write or write.outcome not in (Outcome.UNKNOWN, Outcome.DEFERRED):
         return False
-    timestamps = {row.feature: row.timestamp for row in read.rows}
-    return any(
-        write.is_write()
-        and (write.table, write.user) == (ALIAS, read.user)
-        and write.outcome in (Outcome.UNKNOWN, Outcome.DEFERRED)
-        and write.start < read.start
-        and any(
-            violation.detail.startswith(f"feature {feature}:")
-            and timestamps.get(feature, 0) < write.timestamp
-            for feature in range(write.first_feature, write.last_feature + 1)
-        )
-        for write in history
+    switch_end = max((each.end for each in switches if each.start <= read.end), default=-math.inf)
+    operations = [
+        each
+        for each in history
+        if (each.table, each.user) == (ALIAS, read.user)
+        and (each.is_write() or each is read or each.start > switch_end)
+    ]
+    feature = violation.detail.partition(":")[0]
+    return not any(
+        other.operation is read and other.detail.startswith(f"{feature}:")
+        for other in find_violations(operations)
     )
 
 
@@ -101,5 +107,5 @@ def list_wrong_answers(load: Load) -> list[str]:
     return load.counters.list_violations() + [
         str(violation)
         for violation in find_violations(load.history)
-        if not may_lack_failed_alias_write(violation, load.history)
+        if not may_lack_failed_alias_write(violation, load.history, load.alias_switches)
     ]

@@ -8,7 +8,7 @@ reads raise it when they return.
 import bisect
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
 
 from faults.history import Kind, Operation, Outcome, Row
@@ -30,6 +30,8 @@ class Violation:
     promise: Promise
     detail: str
     operation: Operation
+    # For MONOTONIC_READS: the write that an earlier read has returned.
+    missing_write: Operation | None = None
 
 
 def find_violations(history: Sequence[Operation], replication_factor: int = 3) -> list[Violation]:
@@ -92,8 +94,7 @@ def check_registers(operations: list[Operation]) -> Iterator[Violation]:
                 registers[feature].reads.append((operation, rows.get(feature)))
     for feature, register in registers.items():
         for violation in register.check_reads():
-            detail = f"feature {feature}: {violation.detail}"
-            yield Violation(violation.promise, detail, violation.operation)
+            yield replace(violation, detail=f"feature {feature}: {violation.detail}")
 
 
 class Floor:
@@ -150,7 +151,7 @@ class Register:
                     yield Violation(Promise.FRESH_READS, detail, read)
                 else:
                     detail = f"got {row} after a read of {self._writes[floor]}"
-                    yield Violation(Promise.MONOTONIC_READS, detail, read)
+                    yield Violation(Promise.MONOTONIC_READS, detail, read, self._writes[floor])
 
     def _was_written(self, row: Row, read: Operation) -> bool:
         write = self._writes.get(row.timestamp)

@@ -300,6 +300,35 @@ def test_erasure_names_a_later_snapshot_with_a_purged_key(
     assert find_files_with_secret(cluster) == []
 
 
+@expect_failure("an automatic snapshot keeps the tombstones that were above the floor at its drop")
+def test_erasure_covers_a_key_that_was_deleted_just_before_a_truncate(
+    start_cluster: Callable[[ClusterOptions], LocalCluster],
+) -> None:
+    cluster = start_cluster(ClusterOptions(1, 1, settings={"purge_margin_s": 3}))
+    [node] = cluster.nodes
+    session = cluster.open_session()
+    create_keyspace(session, "ks", replication_factor=1)
+    session.execute(
+        "CREATE TABLE users (id blob PRIMARY KEY) WITH gc_grace_seconds = 0 AND compression = {}"
+    )
+    session.execute(f"DELETE FROM users WHERE id = 0x{SECRET.hex()}")
+    deletion_time = time.time()
+    session.execute("TRUNCATE users")
+    node.wait_for_snapshots(1)
+    # The default max_write_age_seconds has kept the floor below the deletion until now.
+    session.execute("ALTER TABLE users WITH max_write_age_seconds = 0")
+    wait_until(
+        lambda: (
+            time.time() - node.sum_metric("widecore_purge_horizon_age_seconds") > deletion_time + 5
+        ),
+        "the horizon has passed the deletion",
+    )
+    result = run_widecore("admin", "--host", node.address, "erase-deleted-data", check=False)
+    paths = find_files_with_secret(cluster)
+    assert all("snapshots" in path.parts for path in paths)
+    assert_promise(result.returncode != 0 or not paths, f"the deleted key is in {paths}")
+
+
 @expect_failure("a tombstone contains its key until it is purged")
 def test_erasure_removes_the_key_of_a_deleted_partition(
     start_cluster: Callable[[ClusterOptions], LocalCluster],

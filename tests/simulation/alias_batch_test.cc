@@ -1,5 +1,6 @@
 // Logged batches through an alias whose tables change before they are complete.
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/result_set.h"
 #include "cql/execution/batch_log.h"
@@ -429,9 +430,8 @@ class LateBatchReplayTest : public FailedAliasBatchTest {
   }
 
   // The deletion of each of `keys` removes one row, and the element 6 of the lists [6, 7] in
-  // `row_count` others. It outranks the load. Returns the results of count_lists() during the
-  // replay.
-  std::set<std::array<size_t, 3>> observe_lists(std::span<const size_t> keys, int row_count) {
+  // `row_count` others. It outranks the load.
+  void fail_batch_and_load_lists(std::span<const size_t> keys, int row_count) {
     const std::string padding(100_KiB, 'p');
     const auto write_partition = [&](size_t key, std::string_view table, int old_timestamp,
                                      int new_timestamp, std::string_view new_padding) {
@@ -448,6 +448,10 @@ class LateBatchReplayTest : public FailedAliasBatchTest {
     fail_batch();
     add_table_without_replay("wide", "wide");
     for (const size_t key : keys) write_partition(key, "wide2", 1, 2, "");
+  }
+  // Returns the results of count_lists() during the replay.
+  std::set<std::array<size_t, 3>> observe_lists(std::span<const size_t> keys, int row_count) {
+    fail_batch_and_load_lists(keys, row_count);
     std::set<std::array<size_t, 3>> states;
     observe_replay([&] {
       for (const size_t key : keys) states.insert(count_lists(key));
@@ -530,6 +534,38 @@ TEST_F(LateBatchReplayTest, SmallPartitionsWithListsChangeAtomically) {
   EXPECT_THAT(observe_lists(keys, kRowCount),
               testing::ElementsAre(std::array<size_t, 3>{0, kRowCount, kRowCount},
                                    std::array<size_t, 3>{kRowCount, 0, kRowCount + 1}));
+}
+
+TEST_F(LateBatchReplayTest, KnownIssueRemovalOfTheOldTableDuringALargeReplayLeavesAPart) {
+  std::vector<size_t> keys;
+  for (size_t key = 100; key < 112; ++key) keys.push_back(key);
+  further_statements_ = fmt::format("DELETE FROM one.wide USING TIMESTAMP 5 WHERE k IN ({}); ",
+                                    fmt::join(keys, ", "));
+  fail_batch_and_load_lists(keys, /*row_count=*/4);
+  execute_statements({"ALTER ALIAS one.wide FOR wide2 ALSO WRITE wide1"});
+  const auto count_applied_deletions = [&] {
+    return count_rows(0, fmt::format("SELECT k FROM one.wide WHERE k IN ({}) AND c = 0",
+                                     fmt::join(keys, ", "))) -
+           count_rows(0, fmt::format("SELECT k FROM one.wide WHERE k IN ({}) AND c = -1",
+                                     fmt::join(keys, ", ")));
+  };
+  ASSERT_EQ(count_applied_deletions(), 0);
+  std::optional<Result<>> status;
+  machines_[0]->spawn_task([&]() -> Task<> { status = co_await replay_batches(0); });
+  while (count_applied_deletions() == 0) ASSERT_FALSE(status);
+  // A replay that is not interrupted completes its copy despite the removal.
+  simulation_.isolate_machine(*machines_[0]);
+  ASSERT_TRUE(simulation_.run_until([&] { return status.has_value(); }, 1min));
+  ASSERT_FALSE(*status);
+  simulation_.heal_network();
+  // As a statement does that has not found the record, because that was on no quorum yet.
+  ASSERT_OK(simulation_.run_task(*machines_[0], [&] {
+    return nodes_[0]->get_services().cluster->change_schema(
+        AlterAlias{{"one", "wide"}, {{"", "wide2"}}});
+  }));
+  wait_for_replay();
+  const size_t deletion_count = count_applied_deletions();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deletion_count, keys.size()), "deletion_count");
 }
 
 TEST_F(TwoDatacenterAliasTest, DeadReplicaOfAnotherBatchLogRefusesTheAdditionOfATable) {

@@ -1,4 +1,6 @@
 // Writes at weak consistency levels and in other datacenters, which a batch job must not miss.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/fixtures/alias_fixture.h"
 
 namespace widecore::simulation {
@@ -58,6 +60,31 @@ TEST_F(AliasDeliveryTest, LateWriteFindsTheWeakWritesOfAFirstTable) {
   execute_statements(
       {fmt::format("DELETE FROM ks.a USING TIMESTAMP 20 WHERE k = {}", kRowCount - 1)});
   EXPECT_EQ(count_rows(0, "SELECT k FROM ks.v2"), 1);
+}
+
+TEST_F(AliasDeliveryTest, KnownIssueSwitchHidesAFailedWriteThatWasRead) {
+  constexpr std::string_view kSelect = "SELECT k FROM ks.a";
+  // With the lease of this write, node 0 stores the next one although it is isolated.
+  ASSERT_OK(execute_query(0, "DELETE FROM ks.a WHERE k = -1"));
+  simulation_.isolate_machine(*machines_[0]);
+  ASSERT_FALSE(execute_query(0, "INSERT INTO ks.a (k) VALUES (1)"));
+  simulation_.run_for(10s);
+  ASSERT_OK(execute_query(1, kAddNewTable));
+  ASSERT_EQ(count_rows(1, kSelect), 0) << "the job's input has the failed write";
+  simulation_.heal_network();
+  simulation_.run_for(30s);
+  const auto count_rows_at_quorum = [&] {
+    ByteBuffer reply = execute_query(1, kSelect, ConsistencyLevel::quorum).value();
+    return client::ResultSet::decode(std::move(reply)).value().get_row_count();
+  };
+  ASSERT_EQ(count_rows_at_quorum(), 1);
+  ASSERT_OK(execute_query(1, "ALTER ALIAS ks.a FOR v2 ALSO WRITE v1"));
+  const size_t row_count = count_rows_at_quorum();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
+
+  // The remedy.
+  ASSERT_OK(execute_query(1, "INSERT INTO ks.a (k) VALUES (1)"));
+  EXPECT_EQ(count_rows_at_quorum(), 1);
 }
 
 class WeakAliasWriteTest : public TwoDatacenterAliasTest,

@@ -16,4 +16,4 @@ of one page changes atomically. A further page comes with the statement's change
 **Cost.** Such a part is applied before the extended record is stored, so the replay first copies the record to the batch's other keyspaces. One race remains, by reasoning: a record that first reaches a quorum
 between the check and the commit of the old table's removal is discarded, even if such a part is stored. Before the fix, the same race left the doubled list.
 
-**Tests.** `LateBatchReplayTest.CopyOfALargePartition*` and `SmallPartitionsWithLists*`, and `OverridingItemsTest.ItemsWithTheChanges*`.
+**Tests.** `LateBatchReplayTest.CopyOfALargePartition*` and `SmallPartitionsWithLists*`, and `OverridingItemsTest.ItemsWithTheChanges*`. `LateBatchReplayTest.KnownIssueRemoval*` shows the race by committing the removal without the check.

@@ -18,7 +18,7 @@ That start claims, fences and verifies like any other. A claim from another mach
 **Limits.** The result equals that of the packaged service, which restarts a failed process. Two machines can have one fingerprint; the restarted process then refuses to start while its successor can be reached.
 
 **Tests.** `test_image_from_before_a_move_rejoins_without_a_supervisor` has the real restart. The simulator only reports the request, so `AddressChangeTest.DiskFromBeforeAMoveRestarts*` and the
-seeds start the next process themselves. A seed accepts that once after each restored disk, and only before the disk is verified.
+seeds start the next process themselves. A seed accepts that only from a restored disk that may lack the claim of a move, a takeover by a clone or a data loss: once, and before the disk is verified.
 
 **A regression of this fix.** An independent model sent `SIGTERM` while the runtime was being torn down for the restart. In 6 of 8 runs it was discarded, and the node started again.
 The runtime now checks for a pending or forwarded signal after its teardown. No test of the repository hits that interval.

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "backup/snapshot_format.h"
 #include "protocol/request.h"
@@ -257,6 +258,14 @@ TEST_F(CounterGenerationTest, LaterIncrementsHideNoRestoredTotalOfADroppedColumn
   increment_counter(1, 10);
   run_on_all_nodes("restore", {{"name", "backup"}});
   expect_total(3010);
+}
+
+TEST_F(CounterGenerationTest, KnownIssueDeletionOfADroppedColumnIsRefusedWithoutLaterIncrements) {
+  increment_counter(1000);
+  execute_queries({"DELETE x FROM ks.t WHERE k = 1"});
+  add_column_again();
+  const std::string error = get_command_error(0, "restore", {{"name", "backup"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "added again");
 }
 
 TEST_F(CounterGenerationTest, DeletionOfADroppedColumnThatWouldHideLaterIncrementsIsRefused) {

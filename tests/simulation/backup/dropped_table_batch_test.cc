@@ -1,5 +1,6 @@
 // The snapshots of a dropped or truncated table hold each logged batch whole.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "backup/backup_context.h"
 #include "cluster/cluster_metadata.h"
@@ -195,6 +196,7 @@ class DroppedTableBatchTest : public BackupFixture {
   double count_deleted_records() {
     double record_count = 0;
     for (const size_t node : cluster_.list_active_nodes()) {
+      if (!cluster_.get_machine(node).is_running()) continue;
       record_count += cluster_.read_metric(node, "widecore_cql_replayed_batches_total");
     }
     return record_count;
@@ -287,6 +289,22 @@ TEST_F(DroppedTableBatchTest, DropOfTheOnlyRecordMakesAnEarlierSnapshotIncomplet
   run_on_all_nodes("restore", {{"name", name}});
   EXPECT_THAT(get_command_error(0, "check-restore", {{"table", "ks.a"}}),
               HasSubstr("parts of logged batches"));
+}
+
+// The log of `aux` has each record that the second statement removes from the log of `ks`.
+TEST_F(DroppedTableBatchTest, KnownIssueDropOfOneOfTwoLogsMakesAnEarlierSnapshotIncomplete) {
+  other_table_ = "aux.b";
+  ASSERT_OK(send_query(make_batch()));
+  const std::string name = get_snapshot_name();
+  ASSERT_NO_FATAL_FAILURE(interrupt_batch());
+  execute_queries({"DROP TABLE ks.a", "DROP KEYSPACE ks"});
+  start_node(4);
+  simulation_.run_for(20s);
+  create_tables();
+  run_on_all_nodes("restore", {{"name", name}});
+  expect_whole_batches();
+  const std::string error = get_command_error(0, "check-restore", {{"table", "ks.a"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "parts of logged batches");
 }
 
 TEST_F(DroppedTableBatchTest, DropOfALogWithCompletedBatchesKeepsAnEarlierSnapshotComplete) {
@@ -424,8 +442,9 @@ TEST_F(DroppedTableBatchTest, RecordOutlastsTheDelayOfTheSnapshots) {
     });
   }
   simulation_.run_for(20s);
-  start_node(4);
   // The deletion needs the snapshots of all replicas of the record.
+  EXPECT_EQ(count_deleted_records(), 0);
+  start_node(4);
   EXPECT_TRUE(simulation_.run_until([&] { return count_deleted_records() > 0; }, 11min));
   restore_table(name);
   expect_whole_batches();

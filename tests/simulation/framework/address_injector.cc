@@ -105,6 +105,7 @@ SimulatedMachine& AddressInjector::move_to_unused_address(size_t node) {
 void AddressInjector::restart_node(size_t node) {
   const IpAddress address = cluster_.get_machine(node).get_address();
   log_info("node{} gets the address {}", node, format_ip_address(address));
+  faults_.get_disk_losses().expect_address_claim(node);
   // A node whose disk lacks its last claim may make none, or a smaller one. It then stops once.
   if (settings_.has_fault(FaultKind::clock_skew) || former_addresses_.contains({node, address})) {
     faults_.allow_failure_exit(node);

@@ -43,6 +43,7 @@ class DiskClone {
   // It becomes the member again only at the operator's command.
   Result<> start_superseded_disk(SimulatedMachine& original, const SimulatedMachine& copy) {
     cluster_.replace_machine(node_, original);
+    faults_.get_disk_losses().expect_address_claim(node_);
     cluster_.start_node(node_);
     const auto is_verified = [this] { return cluster_.is_verified(node_); };
     if (send_requests_until(copy, kSupersededWaitDuration, is_verified)) {
@@ -159,6 +160,7 @@ class DiskClone {
 
   Result<> start_as_member(SimulatedMachine& machine, const SimulatedMachine& other_copy) {
     cluster_.replace_machine(node_, machine);
+    faults_.get_disk_losses().expect_address_claim(node_);
     cluster_.start_node(node_);
     return wait_for_verification(other_copy);
   }

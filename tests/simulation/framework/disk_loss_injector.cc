@@ -61,6 +61,8 @@ DiskLossInjector::DiskLossInjector(FaultInjector& faults, SimulatedCluster& clus
 
 void DiskLossInjector::refresh_old_disks() {
   if (!settings_.has_fault(FaultKind::disk_rollback)) return;
+  std::erase_if(nodes_with_pending_claim_,
+                [this](size_t node) { return cluster_.is_verified(node); });
   for (size_t node = 0; node < settings_.core_counts.size(); ++node) {
     if (old_disks_.contains(node) && !random_.draw_bool(0.15)) continue;
     copy_disk(node);
@@ -68,13 +70,21 @@ void DiskLossInjector::refresh_old_disks() {
 }
 
 void DiskLossInjector::copy_disk(size_t node) {
-  old_disks_[node] = {cluster_.get_machine(node).get_disk().take_snapshot(),
-                      cluster_.find_node_id(node)};
+  old_disks_[node] = {.snapshot = cluster_.get_machine(node).get_disk().take_snapshot(),
+                      .node_id = cluster_.find_node_id(node),
+                      .precedes_address_claim = nodes_with_pending_claim_.contains(node)};
+}
+
+void DiskLossInjector::expect_address_claim(size_t node) {
+  nodes_with_pending_claim_.insert(node);
+  const auto copy = old_disks_.find(node);
+  if (copy != old_disks_.end()) copy->second.precedes_address_claim = true;
 }
 
 void DiskLossInjector::mark_copy_before_data_loss() {
   const auto copy = old_disks_.find(affected_node_);
   if (copy != old_disks_.end()) copy->second.precedes_data_loss = true;
+  expect_address_claim(affected_node_);
 }
 
 // A removed node that loses its data joins as another member. A copy from before that is the disk
@@ -181,7 +191,10 @@ void DiskLossInjector::restore_old_disk() {
     faults_.allow_superseded_exit(affected_node_);
   log_info("restoring the old disk of node{}", affected_node_);
   last_restored_node_ = affected_node_;
-  faults_.record_restored_disk(affected_node_);
+  if (old_disks_.at(affected_node_).precedes_address_claim) {
+    faults_.allow_reexecution(affected_node_);
+    expect_address_claim(affected_node_);
+  }
   record_disk_loss(affected_node_);
   get_affected_machine().get_disk().restore_snapshot(old_disks_.at(affected_node_).snapshot);
 }

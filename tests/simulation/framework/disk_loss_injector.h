@@ -32,6 +32,8 @@ class DiskLossInjector {
 
   // Call when the disk of `node` is wiped, restored, cloned or corrupted.
   void record_disk_loss(size_t node) { lost_disks_[node].reset(); }
+  // Call when `node` has to make an address claim, because it has moved or lost its data.
+  void expect_address_claim(size_t node);
   // Runs confirm-disks on the nodes that have rebooted beside a node with a lost disk and wait for
   // that reason, if their own disks are current.
   // Errors: internal: a node waits for a peer that has lost no disk, or has recovered from that.
@@ -58,6 +60,8 @@ class DiskLossInjector {
     std::optional<NodeId> node_id;  // Unknown if the node was not running.
     // The disk has been wiped or corrupted since, so the node may have asked for admission.
     bool precedes_data_loss = false;
+    // The copy may lack an address claim that a move or a data loss has caused.
+    bool precedes_address_claim = false;
   };
 
   // Since `start_time`, the process `boot_id` has had observations of all of its neighbors.
@@ -106,6 +110,8 @@ class DiskLossInjector {
 
   size_t affected_node_;                  // The only node that may lack data between two rounds.
   std::map<size_t, DiskCopy> old_disks_;  // By node.
+  // From expect_address_claim() until the node is verified.
+  std::set<size_t> nodes_with_pending_claim_;
   std::optional<Duration> last_loss_time_;
   Duration last_settle_time_{};
   std::set<size_t> nodes_with_corrupted_disk_;

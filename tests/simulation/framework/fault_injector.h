@@ -42,7 +42,7 @@ class FaultInjector {
   // Until it is verified, the node may exit once, when it learns of a later address claim.
   void allow_superseded_exit(size_t node) { superseded_nodes_.insert(node); }
   // Until it is verified, the node may call reexecute_process() once.
-  void record_restored_disk(size_t node) { restored_nodes_.insert(node); }
+  void allow_reexecution(size_t node) { restored_nodes_.insert(node); }
   void record_clone(size_t node) { cloned_nodes_.insert(node); }
   // Call when the disk of `node` becomes full, faulty or corrupt. Implies allow_failure_exit().
   void record_disk_fault(size_t node);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/metadata_cluster.h"
 
 namespace widecore::cluster {
@@ -62,6 +64,34 @@ TEST_F(FrozenCoreMetadataTest, HealthyCoresGetMetadataAfterJoins) {
     expect_healthy_cores_to_get_keyspace(fmt::format("keyspace{}", node_count));
   }
   resume_and_converge();
+}
+
+TEST_F(FrozenCoreMetadataTest, KnownIssueFirstCoreGetsNoMetadataAfterAJoinWithARemovedHostId) {
+  const auto change_topology = [&](const TopologyChange& change) {
+    return cluster.simulation.run_task(
+        *leader->machine, [&] { return leader->services[0]->change_topology(change); });
+  };
+  const NodeId removed_id = other->get_id();
+  other->machine->cut_power();
+  ASSERT_OK(change_topology(RemoveNodes{{removed_id}}));
+  while (const auto transition = leader->get_metadata().get_topology().transition) {
+    ASSERT_OK(change_topology(AdvanceTransition{transition->stage_epoch}));
+  }
+  cluster.simulation.run_for(10s);
+  node->machine->pause_core(2);
+  TestNode& successor = cluster.add_node();
+  successor.options.host_id = leader->get_metadata().get_node(removed_id).host_id;
+  MetadataCluster::start_node(successor);
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return leader->get_metadata().get_nodes().size() == 6; }, 60s));
+  ASSERT_OK(cluster.change_schema(*leader, make_keyspace("later")));
+  const auto wait_for_keyspace = [&](CoreId core) {
+    return cluster.wait_until([&] { return has_keyspace(core, "later"); }, 5s);
+  };
+  EXPECT_TRUE(wait_for_keyspace(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_keyspace(0)), "wait_for_keyspace");
+  node->machine->resume_process();
+  EXPECT_TRUE(wait_for_keyspace(0));
 }
 
 TEST_F(FrozenCoreMetadataTest, FirstCoreGetsMetadataButBansAMovedNodeUntilAllCoresKnowIt) {
