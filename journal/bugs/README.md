@@ -14,7 +14,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [A fast clock destroyed live values in the added table](aliases/fast-clock-drops-values.md)
 - [A fast clock made an alias refuse all correct writes](aliases/fast-clock-removes-old-table.md)
 - [A large replay briefly doubled a list](aliases/large-replay-doubles-list.md)
-- [A late write copied half of a failed batch](aliases/late-write-copies-half-a-batch.md)
+- [A late write copies half of a failed batch (open)](aliases/late-write-copies-half-a-batch.md)
 - [An oversized row blocked the replay of a whole batch](aliases/oversized-row-blocks-replay.md)
 - [A refresh halved the size limit of a logged batch](aliases/refresh-halves-batch-limit.md)
 - [The replay of a late batch hid live rows for a time](aliases/replay-hides-live-rows.md)

@@ -1,7 +1,6 @@
 #include "model/overriding_items.h"
 
 #include <algorithm>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -72,22 +71,25 @@ Liveness lower_timestamp(Liveness liveness, Timestamp max_overridden_timestamp, 
   return liveness;
 }
 
-// Selects everything but the stored partition tombstone: what competes with `write`, or with
-// `list_ids` the items of the writes in `copied`. `write` is then empty.
+// Selects everything but the stored partition tombstone.
 class ItemSelector {
  public:
   ItemSelector(PartitionView write, TimestampRange timestamps, PartitionView stored,
-               CopyTimes times, CopiedTimestamps& copied,
-               const std::set<ColumnId>* list_ids = nullptr)
+               CopyTimes times)
       : write_(write),
         stored_(stored),
         min_timestamp_(timestamps.min),
         max_overridden_timestamp_(std::max(timestamps.max, stored.header.tombstone.timestamp)),
-        times_(times),
-        copied_(copied),
-        list_ids_(list_ids) {}
+        times_(times) {}
 
-  Result<ByteBuffer> select_items() {
+  bool has_placeholder() const { return has_placeholder_; }
+
+  Tombstone select_tombstone(Tombstone tombstone) const {
+    return tombstone.timestamp >= min_timestamp_ ? renew_tombstone(tombstone, times_.now)
+                                                 : Tombstone();
+  }
+
+  ByteBuffer select_items() {
     ByteBuffer output;
     append_header(output, {},
                   select_cells(CellCursor(write_.header.static_cells),
@@ -105,33 +107,10 @@ class ItemSelector {
       append_row(entry, written, writer);
     }
     writer.finish();
-    if (has_placeholder_) {
-      return make_error(ErrorCode::invalid_argument, "a written row is too large to be read");
-    }
     return output;
   }
 
  private:
-  bool selects_whole_writes() const { return list_ids_ != nullptr; }
-  bool is_in_copied_write(Timestamp timestamp) const {
-    return selects_whole_writes() && copied_.contains_timestamp(timestamp);
-  }
-  // The assignment of a collection has a tombstone just below the timestamp of its statement.
-  bool is_copied_column_tombstone(const Cell& cell) const {
-    const Timestamp timestamp = cell.liveness.timestamp;
-    return cell.is_deleted && cell.path.empty() &&
-           (is_in_copied_write(timestamp) || is_in_copied_write(timestamp + 1));
-  }
-
-  Tombstone select_tombstone(Tombstone tombstone) {
-    if (!tombstone || tombstone.timestamp < min_timestamp_ ||
-        (selects_whole_writes() && !is_in_copied_write(tombstone.timestamp))) {
-      return {};
-    }
-    copied_.add_timestamp(tombstone.timestamp);
-    return renew_tombstone(tombstone, times_.now);
-  }
-
   // `written` is the first entry of the write at or after the row of `entry`.
   void append_row(const EntryCursor& entry, const EntryCursor& written, EntryWriter& writer) {
     const Row row = entry.get_row();
@@ -139,15 +118,12 @@ class ItemSelector {
     const Row written_row = is_written ? written.get_row() : Row();
     const Tombstone row_tombstone = select_tombstone(row.tombstone);
     const Tombstone range_tombstone = select_tombstone(entry.get_range_tombstone());
-    const bool has_narrowed_tombstone = !selects_whole_writes() && stored_.header.tombstone &&
-                                        stored_.header.tombstone.timestamp >= min_timestamp_;
     const bool is_row_deleted = write_.header.tombstone || written_row.tombstone ||
                                 (written.is_valid() && written.get_range_tombstone()) ||
-                                has_narrowed_tombstone || row_tombstone || range_tombstone;
+                                select_tombstone(stored_.header.tombstone) || row_tombstone ||
+                                range_tombstone;
     const bool has_marker =
-        row.marker && row.marker.timestamp >= min_timestamp_ &&
-        (is_row_deleted || written_row.marker || is_in_copied_write(row.marker.timestamp));
-    if (has_marker) copied_.add_timestamp(row.marker.timestamp);
+        (is_row_deleted || written_row.marker) && row.marker.timestamp >= min_timestamp_;
     const Timestamp row_timestamp =
         std::max({max_overridden_timestamp_, row_tombstone.timestamp, range_tombstone.timestamp});
     const Liveness marker = lower_timestamp(raise_expiry(row.marker, times_.min_expiry),
@@ -165,20 +141,12 @@ class ItemSelector {
     const CellScope scope(written, stored, min_timestamp_);
     cells_.clear();
     Timestamp column_timestamp = row_timestamp;
-    std::optional<ColumnId> deleted_column_id;
     for (Cell cell; stored.read_next(cell);) {
-      const Timestamp timestamp = cell.liveness.timestamp;
-      if (timestamp < min_timestamp_) continue;
-      if (is_copied_column_tombstone(cell)) deleted_column_id = cell.column_id;
-      const bool is_selected =
-          is_row_deleted || scope.contains_cell(cell) || deleted_column_id == cell.column_id ||
-          (is_in_copied_write(timestamp) && !list_ids_->contains(cell.column_id));
+      if (cell.liveness.timestamp < min_timestamp_) continue;
       // A placeholder stands for all elements of its column.
       has_placeholder_ |=
-          is_placeholder(cell) && (is_selected || scope.overlaps_column(cell.column_id));
-      if (!is_selected) continue;
-      copied_.add_timestamp(timestamp);
-      if (cell.is_deleted && cell.path.empty()) copied_.add_timestamp(timestamp + 1);
+          is_placeholder(cell) && (is_row_deleted || scope.overlaps_column(cell.column_id));
+      if (!is_row_deleted && !scope.contains_cell(cell)) continue;
       renew_cell(cell, times_.now, times_.min_expiry);
       if (!cells_.empty() && cells_.back().column_id != cell.column_id) {
         column_timestamp = row_timestamp;
@@ -199,28 +167,11 @@ class ItemSelector {
   const Timestamp min_timestamp_;
   const Timestamp max_overridden_timestamp_;  // Of the write and the stored partition tombstone.
   const CopyTimes times_;
-  CopiedTimestamps& copied_;
-  const std::set<ColumnId>* const list_ids_;
   std::vector<Cell> cells_;
   bool has_placeholder_ = false;
 };
 
 }  // namespace
-
-void CopiedTimestamps::add_timestamp(Timestamp timestamp) {
-  if (contains_timestamp(timestamp)) return;
-  if (has_overflowed()) timestamps_.erase(timestamps_.begin());
-  timestamps_.insert(timestamp);
-  ++version_;
-}
-
-void CopiedTimestamps::remove_timestamp(Timestamp timestamp) {
-  if (!has_overflowed()) timestamps_.erase(timestamp);
-}
-
-bool CopiedTimestamps::contains_timestamp(Timestamp timestamp) const {
-  return has_overflowed() ? timestamp >= *timestamps_.begin() : timestamps_.contains(timestamp);
-}
 
 ByteBuffer encode_written_ranges(Bytes write) {
   const PartitionView view = parse_partition(write);
@@ -241,16 +192,13 @@ ByteBuffer encode_written_ranges(Bytes write) {
 }
 
 Result<ByteBuffer> select_overriding_items(Bytes write, TimestampRange timestamps, Bytes stored,
-                                           CopyTimes times, CopiedTimestamps& copied) {
-  return ItemSelector(parse_partition(write), timestamps, parse_partition(stored), times, copied)
-      .select_items();
-}
-
-Result<ByteBuffer> select_copied_writes(TimestampRange timestamps, Bytes stored, CopyTimes times,
-                                        const std::set<ColumnId>& list_ids,
-                                        CopiedTimestamps& copied) {
-  return ItemSelector({}, timestamps, parse_partition(stored), times, copied, &list_ids)
-      .select_items();
+                                           CopyTimes times) {
+  ItemSelector selector(parse_partition(write), timestamps, parse_partition(stored), times);
+  ByteBuffer items = selector.select_items();
+  if (selector.has_placeholder()) {
+    return make_error(ErrorCode::invalid_argument, "a written row is too large to be read");
+  }
+  return items;
 }
 
 ByteBuffer select_overriding_tombstone(Bytes write, Timestamp min_timestamp, Bytes stored,

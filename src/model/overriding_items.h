@@ -7,8 +7,7 @@
 
 // Selects the stored items that decide the effect of a write. After a merge of the write and these
 // items into any partition, the cells that the write changes have no version that the stored
-// partition would hide. select_copied_writes() adds the rest of the writes that these items are
-// from.
+// partition would hide. Other rows of that partition are unchanged.
 namespace widecore {
 
 // The least and the greatest timestamp of the items of a write.
@@ -24,26 +23,6 @@ struct CopyTimes {
   WallSeconds min_expiry = 0;
 };
 
-// The stored timestamps of copied items, which identify the writes that those are part of. Beyond
-// kMaxCount entries, it contains every timestamp from the least one on.
-class CopiedTimestamps {
- public:
-  void add_timestamp(Timestamp timestamp);
-  void remove_timestamp(Timestamp timestamp);
-  bool contains_timestamp(Timestamp timestamp) const;
-  bool is_empty() const { return timestamps_.empty(); }
-  // Increases whenever add_timestamp() changes the set.
-  size_t get_version() const { return version_; }
-
- private:
-  static constexpr size_t kMaxCount = 4096;
-
-  bool has_overflowed() const { return timestamps_.size() > kMaxCount; }
-
-  std::set<Timestamp> timestamps_;
-  size_t version_ = 0;
-};
-
 // Returns the positions that the partition `write` changes, as a Slice::ranges value.
 ByteBuffer encode_written_ranges(Bytes write);
 
@@ -52,17 +31,9 @@ ByteBuffer encode_written_ranges(Bytes write);
 // tombstone. A tombstone comes with the newer items of its scope. A live item gets the least
 // timestamp that keeps it above `write` and the stored tombstones. So it replaces only the loaded
 // items that those remove, and does not join the others, which would duplicate the elements of a
-// list. Adds the items' timestamps to `copied`. Errors: invalid_argument: such an item is a
-// placeholder: see model/omitted_cells.h.
+// list. Errors: invalid_argument: such an item is a placeholder: see model/omitted_cells.h.
 Result<ByteBuffer> select_overriding_items(Bytes write, TimestampRange timestamps, Bytes stored,
-                                           CopyTimes times, CopiedTimestamps& copied);
-
-// Like select_overriding_items(), but returns the items of the writes in `copied` from any part of
-// the stored partition. The elements of the columns `list_ids` come only with a tombstone that
-// removes their loaded versions. The result is complete only if `copied` has not changed.
-Result<ByteBuffer> select_copied_writes(TimestampRange timestamps, Bytes stored, CopyTimes times,
-                                        const std::set<ColumnId>& list_ids,
-                                        CopiedTimestamps& copied);
+                                           CopyTimes times);
 
 // Returns the partition tombstone of `stored`, narrowed to what `write` changes, or an empty
 // partition if that is below `min_timestamp`. It deletes loaded rows, so it must not be stored

@@ -487,22 +487,6 @@ TEST_F(LateBatchReplayTest, PresentStatementDoesNotRaiseTheCopiedItemsAboveTheLo
   EXPECT_EQ(count_matches(-1, "v = 5"), 1);
 }
 
-// The rows have one timestamp, and the load lacks them, as after a failed write.
-TEST_F(LateBatchReplayTest, CopiesAllRowsOfAnOverridingWrite) {
-  for (const int key : {100, 101}) {
-    for (int row = 1; row <= 8; ++row) {
-      execute_statements({fmt::format(
-          "UPDATE one.wide USING TIMESTAMP 8 SET padding = '{}' WHERE k = {} AND c = {}",
-          std::string(key == 100 ? 1 : 200_KiB, 'p'), key, row)});
-    }
-  }
-  further_statements_ = "DELETE FROM one.wide USING TIMESTAMP 5 WHERE k IN (100, 101) AND c = 4; ";
-  fail_batch();
-  add_table_without_replay("wide", "wide");
-  wait_for_replay();
-  EXPECT_EQ(count_rows(0, "SELECT c FROM one.wide2"), 16);
-}
-
 TEST_F(LateBatchReplayTest, CopiedTombstoneFollowsTheRowsThatOutliveIt) {
   constexpr int kRowCount = 30;
   execute_statements({fmt::format("DELETE FROM one.wide WHERE k = {}", key_)});

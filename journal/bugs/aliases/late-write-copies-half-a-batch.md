@@ -1,27 +1,33 @@
-# A late write copied half of a failed batch
+# A late write copies half of a failed batch (open)
 
-**Found by** a tester, with refreshes under network faults.
+**Found by** a tester, with refreshes under network faults. Release 0.4.0 has it too.
 
 **Symptom.** A batch on two rows of one partition timed out on an isolated node, so the job's input lacked it. It then spread in the old table. After a late write to one row and the switch, reads returned that row of the batch without the other.
 
-**Cause.** A late write copied only the items that compete with it, on the assumption that the load has the rest of their writes.
+**Cause.** A late write copies only the items that compete with it, on the assumption that the load has the rest of their writes. A logged batch on one partition has no record, so no replay completes it.
 
-**Fix.** If any item competes, the coordinator or the replay scans the partition, and also copies the items with the same timestamps: cells, static cells, row markers, and cell, row and range tombstones.
-A copied tombstone needs the newer items of its scope, so the scan repeats until it finds no new timestamp.
+**Failed attempt.** "Copy the whole of a write that overrides a late alias write" scanned the partition if any item competed, and also copied all items with the same timestamps. A copied tombstone needs the newer items of its scope, so the scan repeated until it found no new timestamp.
+That fixed the reported case, but not partition deletions, list appends or batches with several timestamps.
 
-**Still open.** The stored items do not tell whether their write failed, so every copy also happens after acknowledged writes, where it must not damage the load. These options were rejected for that reason, and not built:
+An independent model that tested refreshes then showed wrong answers without any fault, each after a late write of one cell:
 
-| Remaining case | Option | Effect without any fault |
-|---|---|---|
-| A partition deletion | Copy the whole tombstone | It deletes all rows that the job took from another input (`StaticCellUnderAPartitionDeletion`) |
-| An appended list element | Copy it | It appears twice |
-| Several timestamps, or a part that another failed write has replaced | Copy all newer items of the partition | All newer rows that the job has omitted return, and wide partitions exceed the size limit |
-| A part below a write that the added table has | Copy with the original timestamps | A write below the load replaces loaded values (`WriteBelowTheLoadLeavesLoadedColumnsUnchanged`) |
-| The late write's own timestamp | Scan for it too | Every repeated event and every replay reads its whole partition |
+| Old partition | Effect in the new table |
+|---|---|
+| 10 rows of an earlier load, with one timestamp | All 7 rows that the job had omitted returned |
+| One acknowledged batch | A loaded row got its old value, another was deleted, and 3 omitted rows returned |
+| 10 independent inserts with a list and consecutive timestamps | All 10 old rows returned and replaced the loaded values |
+| 20,000 rows of 1 KB from one load | The write was refused for its size, which no retry changes |
 
-Forwarding what reaches the old table after step 1 has the same defect: catch-up also delivers acknowledged writes, which the load has.
+The attempt took equal timestamps for one failed write, but a load gives one timestamp to a whole table, and an acknowledged batch needs no completion. It also linked a column tombstone to the next timestamp, so the scan ran through unrelated statements.
+The original bug needs a fault and these do not, so "Stop copying other rows with a late alias write" undid it.
 
-**Cost.** None for a write that is not late, or that meets no newer data. Any other reads its whole partition uncached, and can time out on a very large one. Its competing items count twice towards the size limit.
-The rest of an overriding write replaces its loaded versions if the late write outranks the load, and returns if the job has omitted it.
+**Options left.** None was built. The stored items do not tell whether their write failed, so every copy also happens after acknowledged writes, where it must not damage the load.
 
-**Tests.** `Cases/LateWriteCaseTest.*Failed*`, `LateWriteTest.CopiesOnlyTheOverridingWritesOfALargePartition`, `LateBatchReplayTest.CopiesAllRowsOfAnOverridingWrite`, and the expected failure `LateWriteTest.KnownIssueCopiesAPartOfAFailedWrite`.
+| Option | Drawback |
+|---|---|
+| Limit the attempt to small writes, and drop the link to the next timestamp | A small acknowledged batch still damages the load, and a large failed one stays split |
+| Copy all newer items of the partition, or its whole tombstone | Omitted rows return, rows from another input are deleted, and wide partitions exceed the size limit |
+| Forward what reaches the old table after step 1 | Catch-up also delivers acknowledged writes, which the load has |
+| Give a logged batch on one partition a record | Each such batch costs more, and unlogged batches and single statements stay exposed |
+
+**Tests.** The expected failure `LateWriteTest.KnownIssueCopiesAPartOfAFailedBatch` shows the bug. `LateWriteTest.WriteOfOneRowLeavesOtherLoadedAndOmittedRowsUnchanged` fails with the attempt.

@@ -21,18 +21,7 @@ CopyTimes make_copy_times(WallSeconds verified_time, Duration purge_margin) {
               std::max<int64_t>(0, int64_t{verified_time} - purge_margin / 1s))};
 }
 
-// Returns the ids of the non-frozen lists of `table`.
-std::set<ColumnId> collect_list_ids(const TableSchema& table) {
-  std::set<ColumnId> list_ids;
-  for (const ColumnSchema& column : table.columns) {
-    if (column.type.kind == TypeKind::list && column.type.is_multi_cell())
-      list_ids.insert(column.id);
-  }
-  return list_ids;
-}
-
-// Reads the items that override `write` in its own table, from `min_timestamp` on. They may be from
-// failed writes that the added table lacks, so it then scans the partition for the rest of those.
+// Reads the items that override `write` in its own table, from `min_timestamp` on.
 class OverridingItemCursor {
  public:
   OverridingItemCursor(const TableMutation& write, Timestamp min_timestamp, CopyTimes times)
@@ -49,24 +38,12 @@ class OverridingItemCursor {
   ByteBuffer take_tombstone() { return std::move(tombstone_); }
 
  private:
-  enum class Phase : uint8_t {
-    written_ranges,
-    first_scan_page,
-    later_scan_page,
-    outdated_scan,  // An earlier page of this scan was selected without some of `copied_`.
-  };
-
-  Task<Result<ByteBuffer>> select_page_writes(Bytes page);
-  void finish_pass();
-
   const TableMutation& write_;
   const TimestampRange timestamps_;
   const CopyTimes times_;
   ByteBuffer ranges_;  // Those that are not read yet.
   // That of the first page, because the items of all pages are kept above it.
   ByteBuffer tombstone_;
-  CopiedTimestamps copied_;
-  Phase phase_ = Phase::written_ranges;
   bool has_more_pages_ = true;
 };
 
@@ -91,46 +68,7 @@ Task<Result<ByteBuffer>> OverridingItemCursor::read_page(replication::Coordinato
     tombstone_ =
         select_overriding_tombstone(partition, timestamps_.min, result.partition, times_.now);
   }
-  Result<ByteBuffer> items;
-  if (phase_ == Phase::written_ranges) {
-    items = select_overriding_items(partition, timestamps_, result.partition, times_, copied_);
-  } else {
-    items = co_await select_page_writes(result.partition);
-  }
-  if (!has_more_pages_) finish_pass();
-  co_return items;
-}
-
-// A tombstone comes with the newer items of its scope, whose writes must be copied too.
-Task<Result<ByteBuffer>> OverridingItemCursor::select_page_writes(Bytes page) {
-  const std::set<ColumnId> list_ids = collect_list_ids(*write_.table);
-  while (true) {
-    const size_t version = copied_.get_version();
-    CO_ASSIGN_OR_RETURN(ByteBuffer items,
-                        select_copied_writes(timestamps_, page, times_, list_ids, copied_));
-    if (copied_.get_version() == version) {
-      if (phase_ == Phase::first_scan_page) phase_ = Phase::later_scan_page;
-      co_return items;
-    }
-    if (phase_ == Phase::later_scan_page) phase_ = Phase::outdated_scan;
-    co_await yield_if_needed();
-  }
-}
-
-void OverridingItemCursor::finish_pass() {
-  if (phase_ == Phase::written_ranges) {
-    // A partition deletion competes with all items.
-    if (parse_partition(write_.mutation.partition).header.tombstone) return;
-    // These are from an earlier attempt of the write itself.
-    copied_.remove_timestamp(timestamps_.min);
-    copied_.remove_timestamp(timestamps_.max);
-    if (copied_.is_empty()) return;
-  } else if (phase_ != Phase::outdated_scan) {
-    return;
-  }
-  phase_ = Phase::first_scan_page;
-  ranges_ = ByteBuffer();
-  has_more_pages_ = true;
+  co_return select_overriding_items(partition, timestamps_, result.partition, times_);
 }
 
 // Returns the timestamps of the statements that were merged into `partition`, in ascending order.
@@ -153,8 +91,13 @@ std::set<ColumnId> list_copied_lists(const TableSchema& table, Bytes items) {
   storage::visit_items(parse_partition(items), [&](const storage::DataItem& item) {
     if (item.column_id && !item.is_tombstone) column_ids.insert(*item.column_id);
   });
-  std::set<ColumnId> list_ids = collect_list_ids(table);
-  std::erase_if(list_ids, [&](ColumnId id) { return !column_ids.contains(id); });
+  std::set<ColumnId> list_ids;
+  for (const ColumnSchema& column : table.columns) {
+    if (column.type.kind == TypeKind::list && column.type.is_multi_cell() &&
+        column_ids.contains(column.id)) {
+      list_ids.insert(column.id);
+    }
+  }
   return list_ids;
 }
 

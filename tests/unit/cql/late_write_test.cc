@@ -144,42 +144,6 @@ INSTANTIATE_TEST_SUITE_P(
          {"{'k': 1, 'c': 1, 'w': 'loaded', 'm': {'2': 7}}"},
          "UPDATE a USING TIMESTAMP 20 SET v = 'late', m[1] = 1 WHERE k = 1 AND c = 1",
          "1 null {'1': 1, '2': 7} 'late' 'loaded'"},
-        // In the next cases, the load lacks the earlier writes, as if those had failed.
-        {"RowsOfAFailedBatch",
-         {"BEGIN BATCH USING TIMESTAMP 40 INSERT INTO a (k, c, v, w) VALUES (1, 1, 'x', 'y'); "
-          "INSERT INTO a (k, c) VALUES (1, 3); UPDATE a SET s = 'z' WHERE k = 1; APPLY BATCH",
-          "UPDATE a USING TIMESTAMP 50 SET v = 'unrelated' WHERE k = 1 AND c IN (2, 4)"},
-         {kSecondRow},
-         kLateInsert,
-         "1 'z' null 'x' 'y'; 2 'z' null 'loaded' null; 3 'z' null null null"},
-        {"StaticCellOfAFailedBatch",
-         {"UPDATE a USING TIMESTAMP 40 SET s = 'x', v = 'y' WHERE k = 1 AND c = 1"},
-         {kFirstRow},
-         "UPDATE a USING TIMESTAMP 20 SET s = 'late' WHERE k = 1",
-         "1 'x' null 'y' null"},
-        {"DeletionsOfAFailedBatch",
-         {"BEGIN BATCH USING TIMESTAMP 40 INSERT INTO a (k, c, v) VALUES (1, 1, 'x'); "
-          "DELETE FROM a WHERE k = 1 AND c = 2; DELETE v FROM a WHERE k = 1 AND c = 3; "
-          "DELETE FROM a WHERE k = 1 AND c > 3; APPLY BATCH"},
-         {kSecondRow, "{'k': 1, 'c': 3, 'v': 'loaded'}", "{'k': 1, 'c': 4}"},
-         kLateInsert,
-         "1 null null 'x' null; 3 null null null null"},
-        {"FailedRangeDeletionAndTheWritesThatOutliveIt",
-         {"DELETE FROM a USING TIMESTAMP 30 WHERE k = 1 AND c > 0",
-          "UPDATE a USING TIMESTAMP 40 SET v = 'x' WHERE k = 1 AND c IN (0, 3)"},
-         {kFirstRow, kSecondRow},
-         kLateInsert,
-         "0 null null 'x' null; 3 null null 'x' null"},
-        {"CollectionAssignmentOfAFailedBatch",
-         {"UPDATE a USING TIMESTAMP 40 SET v = 'x', m = {2: 2} WHERE k = 1 AND c IN (1, 2)"},
-         {"{'k': 1, 'c': 2, 'm': {'1': 1}}"},
-         kLateInsert,
-         "1 null {'2': 2} 'x' null; 2 null {'2': 2} 'x' null"},
-        {"CollectionTombstoneOfAFailedBatch",
-         {"UPDATE a USING TIMESTAMP 40 SET v = 'x', m = {} WHERE k = 1 AND c = 1"},
-         {kFirstRow},
-         "UPDATE a USING TIMESTAMP 20 SET m[1] = 1 WHERE k = 1 AND c = 1",
-         "1 null null 'x' null"},
         {"LoggedBatch",
          {kPartitionDeletion},
          {},
@@ -240,48 +204,26 @@ TEST_F(LateWriteTest, WriteBelowTheLoadLeavesLoadedColumnsUnchanged) {
   }
 }
 
-// The load lacks the earlier writes, as if those had failed. Each partition should finally have
-// either both of its rows or none.
-TEST_F(LateWriteTest, KnownIssueCopiesAPartOfAFailedWrite) {
-  execute_statements({kPartitionDeletion,
-                      ("BEGIN BATCH INSERT INTO a (k, c) VALUES (2, 1) USING TIMESTAMP 30; "
-                       "INSERT INTO a (k, c) VALUES (2, 2) USING TIMESTAMP 40; APPLY BATCH"),
-                      "UPDATE a USING TIMESTAMP 30 SET v = 'x' WHERE k = 3 AND c IN (1, 2)",
-                      "UPDATE a USING TIMESTAMP 40 SET v = 'y' WHERE k = 3 AND c = 2",
-                      "ALTER ALIAS a FOR v1 ALSO WRITE v2",
-                      "UPDATE v2 USING TIMESTAMP 10 SET v = 'loaded' WHERE k = 1 AND c IN (1, 2)",
-                      "DELETE FROM a USING TIMESTAMP 20 WHERE k IN (2, 3) AND c = 1", kLateInsert});
-  for (const int key : {1, 2, 3}) {
-    const std::string row_count =
-        select_rows(fmt::format("SELECT count(*) FROM v2 WHERE k = {}", key));
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(row_count, "1"), "row_count");
-  }
+// The job has replaced rows 1 and 2, omitted row 3, and loaded the deleted row 4.
+TEST_F(LateWriteTest, WriteOfOneRowLeavesOtherLoadedAndOmittedRowsUnchanged) {
+  execute_statements(
+      {("BEGIN BATCH USING TIMESTAMP 40 "
+        "UPDATE a SET v = 'old' WHERE k = 1 AND c IN (1, 2, 3); "
+        "DELETE FROM a WHERE k = 1 AND c = 4; APPLY BATCH"),
+       "ALTER ALIAS a FOR v1 ALSO WRITE v2",
+       "UPDATE v2 USING TIMESTAMP 10 SET v = 'loaded' WHERE k = 1 AND c IN (1, 2, 4)",
+       "ALTER ALIAS a FOR v2 ALSO WRITE v1", kLateInsert});
+  EXPECT_EQ(select_rows("SELECT c, v FROM a"), "1 'old'; 2 'loaded'; 4 'loaded'");
 }
 
-TEST_F(LateWriteTest, CopyOfAWholeWriteDoublesNoListElement) {
-  execute_statements({"ALTER TABLE v2 ADD l list<int>", "ALTER TABLE v1 ADD l list<int>",
-                      ("BEGIN BATCH USING TIMESTAMP 40 "
-                       "UPDATE a SET v = 'x', l = l + [1] WHERE k = 1 AND c = 1; "
-                       "UPDATE a SET l = [1] WHERE k = 1 AND c = 2; APPLY BATCH"),
-                      "ALTER ALIAS a FOR v1 ALSO WRITE v2",
-                      "UPDATE v2 USING TIMESTAMP 10 SET l = [1] WHERE k = 1 AND c IN (1, 2)",
-                      kLateInsert});
-  EXPECT_EQ(select_rows("SELECT l FROM v2"), "[1]; [1]");
-}
-
-// The last page has a row that outlives the deletion, and the first page has the rest of its write.
-TEST_F(LateWriteTest, CopiesOnlyTheOverridingWritesOfALargePartition) {
-  for (int row = 2; row < 12; ++row) {
-    execute_statements(
-        {fmt::format("INSERT INTO a (k, c, v) VALUES (1, {}, '{}') USING TIMESTAMP 60", row,
-                     std::string(100_KiB, 'v'))});
-  }
-  execute_statements({"DELETE FROM a USING TIMESTAMP 30 WHERE k = 1 AND c IN (1, 20)",
-                      "UPDATE a USING TIMESTAMP 40 SET v = 'x' WHERE k = 1 AND c IN (0, 20)",
-                      "ALTER ALIAS a FOR v1 ALSO WRITE v2"});
-  restart_processors({.max_write_bytes = 50_KiB});
-  execute_statements({kLateInsert});
-  EXPECT_EQ(select_rows("SELECT c FROM v2"), "0; 20");
+// The load lacks the batch, as if that had failed. The added table should finally have either both
+// of its rows or none.
+TEST_F(LateWriteTest, KnownIssueCopiesAPartOfAFailedBatch) {
+  execute_statements({("BEGIN BATCH USING TIMESTAMP 40 INSERT INTO a (k, c, v) VALUES (1, 1, 'x'); "
+                       "INSERT INTO a (k, c, v) VALUES (1, 2, 'x'); APPLY BATCH"),
+                      "ALTER ALIAS a FOR v1 ALSO WRITE v2", kLateInsert});
+  const std::string row_count = select_rows("SELECT count(*) FROM v2 WHERE k = 1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(row_count, "1"), "row_count");
 }
 
 // Each write is below the append, and above the copy that the previous write has stored.
@@ -396,9 +338,6 @@ TEST_F(LateWriteTest, OnlyALateWriteReads) {
   EXPECT_EQ(count_reads(), initial_count);
   execute_statements({kLateInsert});
   EXPECT_EQ(count_reads(), initial_count + 1);
-  // Its repetition does not scan the partition.
-  execute_statements({kLateInsert});
-  EXPECT_EQ(count_reads(), initial_count + 2);
 }
 
 TEST_F(LateWriteTest, CopiesSeveralPagesUpToTheSizeLimit) {

@@ -36,7 +36,7 @@ ByteBuffer backdate_live_items(Bytes partition) {
 }
 
 // Reads `stored` in small pages, as a coordinator does.
-ByteBuffer add_overriding_items(Bytes write, Bytes stored, CopiedTimestamps& copied) {
+ByteBuffer add_overriding_items(Bytes write, Bytes stored) {
   const ByteBuffer ranges = encode_written_ranges(write);
   ByteBuffer unread_ranges(ranges.view());
   ByteBuffer mutation(write);
@@ -46,7 +46,7 @@ ByteBuffer add_overriding_items(Bytes write, Bytes stored, CopiedTimestamps& cop
                           result);
     const TimestampRange timestamps{find_min_timestamp(write), find_max_timestamp(write)};
     const ByteBuffer items = merge_two(
-        select_overriding_items(write, timestamps, result.partition, {kNow, kNow}, copied).value(),
+        select_overriding_items(write, timestamps, result.partition, {kNow, kNow}).value(),
         select_overriding_tombstone(write, timestamps.min, result.partition, kNow));
     EXPECT_TRUE(validate_partition(items));
     visit_items(parse_partition(items), [](const DataItem& item) {
@@ -58,17 +58,6 @@ ByteBuffer add_overriding_items(Bytes write, Bytes stored, CopiedTimestamps& cop
                intersect_ranges(ranges, {.start = result.resume_position}, unread_ranges);
   }
   return mutation;
-}
-
-// Returns the items of the writes in `copied`, after as many passes as extend that set.
-ByteBuffer collect_copied_writes(Bytes write, Bytes stored, CopiedTimestamps& copied) {
-  const TimestampRange timestamps{find_min_timestamp(write), find_max_timestamp(write)};
-  while (true) {
-    const size_t version = copied.get_version();
-    ByteBuffer items = select_copied_writes(timestamps, stored, {kNow, kNow}, {}, copied).value();
-    EXPECT_TRUE(validate_partition(items));
-    if (copied.get_version() == version) return items;
-  }
 }
 
 TEST(OverridingItemsTest, LateWritesHaveTheSameEffectOnABackdatedCopy) {
@@ -88,17 +77,10 @@ TEST(OverridingItemsTest, LateWritesHaveTheSameEffectOnABackdatedCopy) {
       original = merge_two(original, write);
     }
     ByteBuffer copy = backdate_live_items(original);
-    ByteBuffer extended_copy(copy.view());
     for (const ByteBuffer& write : std::span(writes).subspan(50)) {
-      CopiedTimestamps copied;
-      const ByteBuffer mutation = add_overriding_items(write, original, copied);
-      copy = merge_two(copy, mutation);
-      extended_copy = merge_two(merge_two(extended_copy, mutation),
-                                collect_copied_writes(write, original, copied));
+      copy = merge_two(copy, add_overriding_items(write, original));
       original = merge_two(original, write);
       ASSERT_EQ(backdate_live_items(copy).view(), backdate_live_items(original).view())
-          << "seed " << seed;
-      ASSERT_EQ(backdate_live_items(extended_copy).view(), backdate_live_items(original).view())
           << "seed " << seed;
     }
   }
@@ -116,9 +98,8 @@ TEST(OverridingItemsTest, ItemsWithTheChangesOfTheirColumnsGiveThoseTheirFinalVa
     const TimestampRange timestamps{find_min_timestamp(write), find_max_timestamp(write)};
     ReadResult result;
     select_from_partition({.slice = {encode_written_ranges(write)}, .now = kNow}, stored, result);
-    CopiedTimestamps copied;
     const ByteBuffer items =
-        select_overriding_items(write, timestamps, result.partition, {kNow, kNow}, copied).value();
+        select_overriding_items(write, timestamps, result.partition, {kNow, kNow}).value();
     const ByteBuffer final_write = merge_two(
         write, select_overriding_tombstone(write, timestamps.min, result.partition, kNow));
     const ByteBuffer column_changes = select_column_changes(final_write, items, column_ids);
@@ -134,15 +115,6 @@ TEST(OverridingItemsTest, ItemsWithTheChangesOfTheirColumnsGiveThoseTheirFinalVa
   }
 }
 
-TEST(OverridingItemsTest, ManyCopiedTimestampsBecomeOneRange) {
-  CopiedTimestamps copied;
-  for (Timestamp timestamp = 20'000; timestamp >= 2; timestamp -= 2)
-    copied.add_timestamp(timestamp);
-  for (Timestamp timestamp = 1; timestamp <= 20'000; ++timestamp) {
-    ASSERT_EQ(copied.contains_timestamp(timestamp), timestamp >= 2) << timestamp;
-  }
-}
-
 TEST(OverridingItemsTest, RefusesARowWhoseColumnsTheReadHasOmitted) {
   const auto encode_cell = [](Timestamp timestamp, ColumnId column_id = 0) {
     return encode_changes({{.position = make_row_position(0, 0),
@@ -151,10 +123,9 @@ TEST(OverridingItemsTest, RefusesARowWhoseColumnsTheReadHasOmitted) {
                             .value = std::string(1000, 'v')}});
   };
   const ByteBuffer stored = omit_largest_columns(encode_cell(20), 100, kNow);
-  CopiedTimestamps copied;
-  EXPECT_FALSE(select_overriding_items(encode_cell(10), {10, 10}, stored, {kNow, kNow}, copied));
-  EXPECT_TRUE(select_overriding_items(encode_cell(30), {30, 30}, stored, {kNow, kNow}, copied));
-  EXPECT_TRUE(select_overriding_items(encode_cell(10, 1), {10, 10}, stored, {kNow, kNow}, copied));
+  EXPECT_FALSE(select_overriding_items(encode_cell(10), {10, 10}, stored, {kNow, kNow}));
+  EXPECT_TRUE(select_overriding_items(encode_cell(30), {30, 30}, stored, {kNow, kNow}));
+  EXPECT_TRUE(select_overriding_items(encode_cell(10, 1), {10, 10}, stored, {kNow, kNow}));
 }
 
 }  // namespace
