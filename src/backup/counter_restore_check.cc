@@ -262,9 +262,6 @@ struct EarlierRestores {
   Timestamp max_start_time = kMissingTimestamp;  // Of the backups with lowered timestamps.
   // The same for those of other tables, or of other columns of the same names.
   std::optional<Timestamp> max_other_start_time;
-  // The same, but only for those that a deletion of this source may precede despite its timestamp.
-  std::optional<Timestamp> max_overlapping_start_time;
-  bool has_overlapping_deletions = false;  // The reverse: one of theirs may precede this snapshot.
 };
 
 Task<Result<EarlierRestores>> collect_earlier_restores(const BackupServices& services,
@@ -295,15 +292,6 @@ Task<Result<EarlierRestores>> collect_earlier_restores(const BackupServices& ser
       if (!is_same_source || has_replaced_column(table, *target.source)) {
         restores.max_other_start_time =
             std::max(restores.max_other_start_time, std::optional(get_start_time(origin)));
-        // A newer table with a later snapshot counts as a successor, as after a TRUNCATE.
-        const Timestamp own_start = get_start_time(target.origin);
-        const Timestamp other_start = get_start_time(origin);
-        if (own_start <= other_start || target.source->table_id < table.source_id) {
-          restores.max_overlapping_start_time =
-              std::max(restores.max_overlapping_start_time, std::optional(other_start));
-        }
-        restores.has_overlapping_deletions |=
-            other_start <= own_start || table.source_id < target.source->table_id;
       }
       if (is_same_source) {
         void_hashes.insert(table.counter_evidence.void_receipts_hash);
@@ -387,7 +375,7 @@ Task<Result<CounterEvidence>> check_target_sources(const BackupServices& service
 }
 
 // A deletion that follows the start of the other source's snapshots may remove their increments.
-// Its client's clock may have been ahead by `max_lead`.
+// Its client's clock may have been ahead by `max_lead`, of which restored data keeps no evidence.
 Task<Result<>> check_deletions_of_other_sources(const BackupServices& services, Timestamp max_lead,
                                                 RestoreLedger& ledger,
                                                 const std::vector<Snapshot>& chain,
@@ -397,11 +385,8 @@ Task<Result<>> check_deletions_of_other_sources(const BackupServices& services, 
                       co_await collect_earlier_restores(services, ledger, target));
   if (!restores.max_other_start_time) co_return Result<>();
   const TableSchema& table = *target.table;
-  const Timestamp stored_limit =
-      get_start_time(target.origin) + (restores.has_overlapping_deletions ? max_lead : 0);
-  Timestamp source_limit = *restores.max_other_start_time;
-  if (restores.max_overlapping_start_time)
-    source_limit = std::max(source_limit, *restores.max_overlapping_start_time + max_lead);
+  const Timestamp stored_limit = get_start_time(target.origin) + max_lead;
+  const Timestamp source_limit = *restores.max_other_start_time + max_lead;
   const auto extract_stored_deletions = [&](Bytes page) {
     return extract_deletions_before(page, stored_limit - kCounterTimestampShift);
   };
@@ -435,6 +420,45 @@ Task<Result<>> check_deletions_of_other_sources(const BackupServices& services, 
         format_table_name(table), compute_token(key));
   };
   co_return co_await read_source_parts(chain, target.source->table_id, progress, inspect_part);
+}
+
+// Whether `collected` shows restores into `target`, all of them from one backup of its source: this
+// snapshot, or those of other nodes.
+bool is_restore_continued(const ClusterReceipts& collected, const RestoreTarget& target) {
+  const uint64_t source_hash = compute_source_hash(target.origin, target.source->table_id);
+  bool has_receipt = false;
+  for (const RestoreReceipt& receipt : collected.receipts) {
+    const SnapshotOrigin* origin = receipt.origin ? &*receipt.origin : nullptr;
+    const bool is_other_backup = origin != nullptr && target.origin != nullptr &&
+                                 origin->node_id == target.origin->node_id &&
+                                 origin->start_microseconds != target.origin->start_microseconds;
+    for (const RestoredTable& table : receipt.tables) {
+      if (table.target_id != target.table->table_id) continue;
+      if (is_other_backup || compute_source_hash(origin, table.source_id) != source_hash) {
+        return false;
+      }
+      has_receipt = true;
+    }
+  }
+  return has_receipt;
+}
+
+// Before Feature::counter_restores, the timestamps of two tables are merged unchanged, so a
+// deletion in either could hide later increments of the other.
+Task<Result<>> check_target_has_no_other_data(const BackupServices& services, RestoreLedger& ledger,
+                                              const RestoreTarget& target) {
+  const auto has_data = [](Bytes part) { return !parse_partition(part).is_empty(); };
+  CO_ASSIGN_OR_RETURN(const bool is_used, co_await search_table(services, *target.table, has_data));
+  if (!is_used) co_return Result<>();
+  // After the scan, since that may have found the data of a concurrent restore.
+  CO_ASSIGN_OR_RETURN(const ClusterReceipts collected, co_await ledger.collect_receipts());
+  if (is_restore_continued(collected, target)) co_return Result<>();
+  co_return make_error(
+      ErrorCode::conflict,
+      "nothing was restored: counter table {} has data or deletions, and during the upgrade a "
+      "deletion in it or in the snapshot could hide later increments of the other; restore --into "
+      "a new table, or accept that with --allow-purged-deletions",
+      format_table_name(*target.table));
 }
 
 // `target` is the snapshot's own table. Its present totals are no evidence, because a leader may
@@ -475,11 +499,16 @@ Task<Result<>> check_unrelated_deletions(BackupContext& context, RestoreLedger& 
                                          const std::vector<Snapshot>& chain,
                                          const RestoreTargets& targets, ProgressCounter& progress) {
   const BackupServices& services = context.get_services();
+  const bool is_same_cluster =
+      is_from_this_cluster(chain[0].manifest, *services.cluster.get_metadata());
   for (const auto& [source_id, target] : targets) {
+    if (!is_counter_table(*target.table)) continue;
     if (target.converter.lowers_timestamps()) {
       CO_RETURN_IF_ERROR(co_await check_deletions_of_other_sources(
           services, to_microseconds(context.purge_margin), ledger, chain, target, progress));
-    } else if (is_counter_table(*target.table) && source_id == target.table->table_id) {
+    } else if (!is_same_cluster || target.source->uuid != target.table->uuid) {
+      CO_RETURN_IF_ERROR(co_await check_target_has_no_other_data(services, ledger, target));
+    } else if (source_id == target.table->table_id) {
       CO_RETURN_IF_ERROR(co_await check_deletions_of_dropped_columns(chain, target, progress));
     }
   }

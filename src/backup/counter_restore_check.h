@@ -26,9 +26,9 @@ Task<Result<>> check_undelivered_deletions(BackupContext& context,
 
 // A group of increments is dated in the past, but above the deletions of its own table and column
 // only. So a restore must not bring it together with an earlier deletion of another source table,
-// or of a dropped column of the same name. Call it on core 0, with the CounterRestoreLocks of
-// `targets`. Errors: conflict: such a deletion would hide increments. Those of Coordinator::read()
-// and scan(),
+// or of a dropped column of the same name. Before feature level 6, another table must be empty.
+// Call it on core 0, with the CounterRestoreLocks of `targets`.
+// Errors: conflict: such a deletion could hide increments. Those of Coordinator::read() and scan(),
 //         and of the files.
 Task<Result<>> check_unrelated_deletions(BackupContext& context, RestoreLedger& ledger,
                                          const std::vector<Snapshot>& chain,

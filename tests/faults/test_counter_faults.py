@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from cassandra import InvalidRequest
+from cassandra.cluster import Session
 from cassandra.protocol import IsBootstrappingErrorMessage
 
 from faults.counters import (
@@ -30,6 +31,7 @@ from harness.cluster import (
     ClusterOptions,
     LocalCluster,
     create_keyspace,
+    run_widecore,
     select_rows,
     wait_for_transition,
     wait_until,
@@ -163,26 +165,61 @@ def test_undone_truncation_hides_no_increment_during_the_upgrade(tmp_path: Path)
         assert select_rows(session, "SELECT total FROM ks.t") == [(105,)]
 
 
-@expect_failure("before feature level 6, a restore neither lowers timestamps nor checks deletions")
-def test_deletion_in_the_target_hides_no_increment_during_the_upgrade(tmp_path: Path) -> None:
+def save_increment_after_a_deletion(cluster: LocalCluster, deleted_table: str) -> Session:
+    """Upgrades the first node. The snapshot `daily` has ks.source, and ks.target is another table.
+
+    One of the two has a deletion at k = 1, and the other a later increment of 100.
+    """
+    upgraded_node = cluster.nodes[0]
+    create_keyspace(cluster.open_session(), "ks")
+    cluster.close_sessions()
+    cluster.stop_node_safely(upgraded_node)
+    cluster.start_node(upgraded_node)
+    session = cluster.open_session(upgraded_node)
+    incremented_table = "source" if deleted_table == "target" else "target"
+    for text in (
+        "CREATE TABLE ks.source (k int PRIMARY KEY, total counter)",
+        "CREATE TABLE ks.target (k int PRIMARY KEY, total counter)",
+        f"UPDATE ks.{incremented_table} SET total += 1 WHERE k = 0",
+        f"DELETE FROM ks.{deleted_table} WHERE k = 1",
+        f"UPDATE ks.{incremented_table} SET total += 100 WHERE k = 1",
+    ):
+        session.execute(text)
+    for node in cluster.nodes:
+        node.run_admin_command("snapshot", "--name=daily", "--table=ks.source")
+    return session
+
+
+@pytest.mark.parametrize("deleted_table", ["source", "target"])
+def test_merge_is_refused_during_the_upgrade(tmp_path: Path, deleted_table: str) -> None:
     options = ClusterOptions(3, 1, "128M")
     with run_release_cluster(FIRST_RELEASE_WITH_COUNTERS, tmp_path, options) as cluster:
-        upgraded_node = cluster.nodes[0]
-        create_keyspace(cluster.open_session(), "ks")
-        cluster.close_sessions()
-        cluster.stop_node_safely(upgraded_node)
-        cluster.start_node(upgraded_node)
-        session = cluster.open_session(upgraded_node)
-        for text in (
-            "CREATE TABLE ks.source (k int PRIMARY KEY, total counter)",
-            "CREATE TABLE ks.target (k int PRIMARY KEY, total counter)",
-            "UPDATE ks.source SET total += 1 WHERE k = 0",
-            "DELETE FROM ks.target WHERE k = 1",
-            "UPDATE ks.source SET total += 100 WHERE k = 1",
-        ):
-            session.execute(text)
-        for node in cluster.nodes:
-            node.run_admin_command("snapshot", "--name=daily", "--table=ks.source")
+        session = save_increment_after_a_deletion(cluster, deleted_table)
+        command = ("admin", "--host", cluster.nodes[0].address, "restore", "--name=daily")
+        assert "during the upgrade" in run_widecore(*command, "--into=target", check=False).stderr
+
+        # The upgraded node restores first, and also after the others.
+        session.execute("CREATE TABLE ks.copy (k int PRIMARY KEY, total counter)")
+        session.execute("CREATE TABLE ks.other_copy (k int PRIMARY KEY, total counter)")
+        for table, nodes in (("copy", cluster.nodes * 2), ("other_copy", cluster.nodes[::-1])):
+            for node in nodes:
+                node.run_admin_command("restore", "--name=daily", f"--into={table}")
+        totals = [
+            select_rows(session, f"SELECT total FROM ks.{table} WHERE k = 1")
+            for table in ("target", "copy", "other_copy")
+        ]
+        kept, empty = [(100,)], list[tuple[int]]()
+        assert totals == (
+            [kept, empty, empty] if deleted_table == "source" else [empty, kept, kept]
+        )
+
+
+@expect_failure("a node of release 0.4.0 restores without a check for deletions")
+def test_restore_on_an_old_node_hides_no_increment_during_the_upgrade(tmp_path: Path) -> None:
+    options = ClusterOptions(3, 1, "128M")
+    with run_release_cluster(FIRST_RELEASE_WITH_COUNTERS, tmp_path, options) as cluster:
+        session = save_increment_after_a_deletion(cluster, "target")
+        for node in cluster.nodes[1:]:
             node.run_admin_command("restore", "--name=daily", "--into=ks.target")
         rows = select_rows(session, "SELECT total FROM ks.target WHERE k = 1")
         assert_promise(rows == [(100,)], f"the restored counter has {rows}")

@@ -24,3 +24,18 @@ A cluster restore into such a table needs `--allow-purged-deletions`, which skip
 The first version counted every deletion of the target in those five minutes, and refused the restores of two existing tests. So a coordinator now adds 2 s to the deletion time of a timestamp that is over 100 ms ahead.
 A restore renews deletion times, so that mark is lost between sources. Their exception keeps the undoing of two truncations possible, but also admits a newer table that existed beside the other.
 Dating each group at the present before level 6, as 0.4.0 does, would also cover a restore into another table. It was rejected by reasoning: a static total would get a raised shard for each new row, and fail at 16,384.
+
+**Three more gaps.** The same model found the first, and the other two were left open by the fix above. Each is now a refusal.
+
+| Gap | Fix | Test |
+|---|---|---|
+| A cluster restore's receipt had no columns, so a later snapshot with a column that was added again counted as the same source. It gave null instead of 100 | The receipt has the ids and names | `CounterRestoreTest.DeletedColumnOfAClusterBackup*` |
+| The exception for a newer table with a later snapshot admitted a deletion from a fast clock | The exception is removed | `CounterGenerationTest.DeletionFromAFastClockHidesNoIncrementOfAnOlderTable` |
+| Before level 6, nothing checked a restore into another table | The target must be empty, or have only the receipts of this backup | `test_merge_is_refused_during_the_upgrade` |
+
+**Their cost.** Undoing two truncations is refused if the second generation deleted a counter of the first within `purge_margin_s`. The control `DeletionOfALaterGeneration*` now waits that long.
+During the upgrade, a merge is refused even without a deletion, and so is a second backup of one source. A search for hidden totals was rejected by reasoning:
+with unchanged timestamps, it would refuse the snapshots of one backup if a deletion came between them.
+
+**Still open.** A node of 0.4.0 checks nothing. A coordinator whose clock is as fast as the timestamp marks no deletion time.
+Counting all of the target's deletions for `purge_margin_s` would cover that, but refuses a single source after an ordinary deletion, as in `test_snapshot_that_follows_a_deletion_in_the_target_is_refused`.

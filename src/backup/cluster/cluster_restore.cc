@@ -179,6 +179,11 @@ class ClusterRestore {
                                 .target_id = target.table->table_id,
                                 .lowers_timestamps = target.converter.lowers_timestamps(),
                                 .counter_evidence = evidence->second});
+      // A later restore compares the ids, to find a column that was dropped and added again.
+      for (const ColumnSchema& column : target.source->columns) {
+        if (column.is_primary_key()) continue;
+        receipt.tables.back().source_columns[column.id].name = column.name;
+      }
     }
     if (receipt.tables.empty()) co_return Result<>();
     co_return co_await ledger_.record_receipt(std::move(receipt));

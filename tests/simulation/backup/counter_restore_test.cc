@@ -118,6 +118,24 @@ TEST_F(CounterRestoreTest, RestoreOfItsOwnSnapshotDoesNotCloseATableToOthers) {
   expect_totals(101);
 }
 
+TEST_F(CounterRestoreTest, DeletedColumnOfAClusterBackupHidesNoIncrementOfItsSuccessor) {
+  execute_queries({"CREATE TABLE ks.original (k int PRIMARY KEY, a counter, b counter)",
+                   "ALTER TABLE ks.target ADD b counter",
+                   "UPDATE ks.original SET b += 1 WHERE k = 1",
+                   "DELETE a FROM ks.original WHERE k = 1"});
+  ASSERT_OK(
+      run_command(0, "backup-create", add_location({{"name", "old"}, {"table", "ks.original"}})));
+  execute_queries({"ALTER TABLE ks.original DROP a", "ALTER TABLE ks.original ADD a counter",
+                   "UPDATE ks.original SET a += 100 WHERE k = 1"});
+  run_on_all_nodes("snapshot", {{"name", "new"}, {"table", "ks.original"}});
+  ASSERT_OK(run_command(0, "backup-restore", add_location(make_restore_arguments("old"))));
+  std::vector<std::string> errors;
+  for (const size_t node : cluster_.list_active_nodes()) {
+    errors.push_back(get_command_error(node, "restore", make_restore_arguments("new")));
+  }
+  EXPECT_THAT(errors, testing::Contains(HasSubstr("DROP of a column")).Times(3));
+}
+
 TEST_F(CounterRestoreTest, SnapshotIsNotCaughtUpIfItsOwnWritesMayBeUndelivered) {
   SimulatedMachine& machine = cluster_.get_machine(0);
   const auto count_caught_up_ranges = [&](const std::string& name) {
@@ -228,9 +246,41 @@ TEST_F(CounterGenerationTest, DeletionFromAFastClockHidesNoLaterSnapshotOfAnothe
               HasSubstr("has deletions from before the snapshot"));
 }
 
+TEST_F(CounterGenerationTest, DeletionFromAFastClockHidesNoIncrementOfAnOlderTable) {
+  execute_queries({"CREATE TABLE ks.older (k int PRIMARY KEY, x counter, other counter)"});
+  truncate_table();
+  delete_with_fast_clock();
+  execute_queries({"UPDATE ks.older SET x += 100 WHERE k = 1"});
+  run_on_all_nodes("snapshot", {{"name", "older"}, {"table", "ks.older"}});
+  const std::array<AdminArguments, 2> restores = {
+      AdminArguments{{"name", "older"}, {"into", "ks.t"}},
+      AdminArguments{{"name", truncate_table()}}};
+  for (const size_t first : {0, 1}) {
+    run_on_all_nodes("restore", restores[first]);
+    EXPECT_THAT(get_command_error(0, "restore", restores[1 - first]),
+                HasSubstr("restored from another table"));
+    truncate_table();
+  }
+}
+
+// A known issue: the coordinator's clock agrees with the timestamp, so it marks no deletion time.
+TEST_F(CounterGenerationTest, KnownIssueDeletionFromAFastCoordinatorHidesALaterSnapshot) {
+  execute_queries({"CREATE TABLE ks.source (k int PRIMARY KEY, x counter)"});
+  cluster_.get_machine(0).set_clock_skew(4min);
+  delete_with_fast_clock();
+  cluster_.get_machine(0).set_clock_skew(0s);
+  simulation_.run_for(10s);
+  execute_queries({"UPDATE ks.source SET x += 100 WHERE k = 1"});
+  run_on_all_nodes("snapshot", {{"name", "backup"}, {"table", "ks.source"}});
+  run_on_all_nodes("restore", {{"name", "backup"}, {"into", "ks.t"}});
+  const size_t row_count = select_rows("SELECT JSON x FROM ks.t").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
+}
+
 TEST_F(CounterGenerationTest, DeletionOfALaterGenerationRemovesTheEarlierIncrements) {
   increment_counter(1000);
   const std::string first_name = truncate_table();
+  simulation_.run_for(301s);  // Beyond the largest accepted lead of a clock.
   execute_queries({"DELETE FROM ks.t WHERE k = 1", "DELETE FROM ks.t WHERE k = 2"});
   increment_counter(5);
   const std::string second_name = truncate_table();
