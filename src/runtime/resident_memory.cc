@@ -22,7 +22,7 @@ constexpr size_t kLimitExcessDivisor = 20;
 constexpr size_t kLimitExcessBytes = 32_MiB;
 // The distance from the threshold to the limit absorbs what is allocated until the caches shrink.
 constexpr size_t kMarginDivisor = 32;
-constexpr size_t kMinMarginBytes = 6_MiB;
+constexpr size_t kMinMarginBytes = 12_MiB;
 constexpr int64_t kMinMeasurementIntervalBytes = 256_KiB;
 
 // Constant while the cores run.
@@ -79,7 +79,7 @@ void set_resident_memory_budget(size_t budget_bytes, uint32_t core_count) {
 int64_t measure_resident_excess() {
   const int64_t excess_bytes = read_resident_bytes() - limit.threshold_bytes;
   const ResidentLevel level = excess_bytes <= 0                        ? ResidentLevel::normal
-                              : excess_bytes <= limit.margin_bytes / 2 ? ResidentLevel::high
+                              : excess_bytes <= limit.margin_bytes / 3 ? ResidentLevel::high
                                                                        : ResidentLevel::critical;
   if (level != get_resident_level()) {
     // Otherwise the kernel would fill the returned pages again, to assemble huge pages. Those that

@@ -9,13 +9,13 @@ A listing of its pages after a campaign on 512 MiB showed 367 MiB of blocks in 4
 
 ## Fix
 
-The node reads its resident memory from the kernel. Above a threshold, 1/32 of the budget or 6 MiB below the limit, it takes three measures:
+The node reads its resident memory from the kernel. Above a threshold, 1/32 of the budget or 12 MiB below the limit, it takes three measures:
 
 - A freed block from 16 KiB loses its pages, so an eviction frees resident memory however small its pieces are.
 - A core allocates the free spans of its heap, discards their pages, and frees them. It owns each span meanwhile, so it needs no knowledge of mimalloc's structures.
 - The cache shrinks by the excess. It may grow again a second later.
 
-From half of the remaining distance, the heap counts as exhausted. Neither that nor the shrinking applies to a heap under half of the budget, which is not the cause.
+After a third of the remaining distance, the heap counts as exhausted. Neither that nor the shrinking applies to a heap under half of the budget, which is not the cause.
 
 ## Results
 
@@ -27,7 +27,8 @@ Peaks in MiB of three nodes in the campaign, with the default cache. Development
 | Freed blocks, and a resident target an eighth of the budget lower for 30 s | 159 to 162 | | 546 to 547 | 55, without the refill |
 | Freed blocks and the cache, with one threshold 4 MiB or 1/32 below the limit; two runs | 163 to 165 | | 556 to 559 | 70 and 370 to 435 |
 | With the sweep of free spans, and eviction only after it | 164 | | 556 to 559 | 80 and 440 |
-| **The sweep beside the eviction, and at least 6 MiB** | 161 to 163, two runs | 294 to 296 | 554 to 558 | |
+| The sweep beside the eviction, at least 6 MiB, and exhaustion after half of that | 161 to 163 in two runs, but 161 to 168 in twelve more, of which two failed | 294 to 296 | 554 to 558 | |
+| **At least 12 MiB, and exhaustion after a third** | 155 to 161, twelve runs at a load average of 150 | | | |
 
 Three nodes of 2 x 256 MiB, offered 200,000 operations/s of `bid-lookup` for a minute, peaked at 543 to 553 MiB in one run; an earlier overload had reached 575.
 Sixty unpaged results of 12 MB beside a full cache of 512 MiB peaked at 555 MiB instead of 592, in one run each. One such result allocates more than the
@@ -43,6 +44,6 @@ margin at once, so the manual keeps that exception.
 Below the threshold: a comparison in each allocation and release, and about 100 reads of `/proc/self/statm` a second on a busy core. The cache has its former size.
 
 Above it, discarded pages must be faulted in again, and their huge pages are split. The process then disables new huge pages for good, because `khugepaged` would fill the gaps again.
-The CPU time that this costs was not measured. The benchmarks reached 103% of 512 MiB and 112% of 256 MiB, below the thresholds of 108% and 114%. With 128 MiB they reached 127%, above its 125%.
+The CPU time that this costs was not measured. The benchmarks reached 103% of 512 MiB and 112% of 256 MiB, below the thresholds of 108% and 113%. With 128 MiB they reached 127%, above its 121%.
 
 **Tests.** `test_overload_beside_the_default_cache_stays_within_the_memory_limit`, and `RuntimeTest.FreeSpansReturnToTheKernelNearTheMemoryLimit`.
