@@ -35,21 +35,6 @@ cql::ArrivalInterval ArrivalTracker::find_arrival(size_t size) {
   return arrival;
 }
 
-void ArrivalTracker::limit_backlog_delay(int16_t stream, cql::ArrivalInterval& arrival) {
-  if (probe_stream_ == stream) {
-    has_duplicate_streams_ |= arrival.latest < probe_read_time_;
-    min_send_time_ = probe_read_time_;
-    probe_stream_.reset();
-  }
-  if (!probe_stream_) {
-    probe_stream_ = stream;
-    probe_read_time_ = get_monotonic_time();
-  }
-  if (has_duplicate_streams_) return;
-  arrival.backlog_delay =
-      std::clamp<Duration>(arrival.latest - min_send_time_, {}, arrival.backlog_delay);
-}
-
 void ArrivalTracker::record_pause(MonotonicTime start_time) {
   if (!timer_.is_armed()) sample_time_ = start_time;
   take_sample();

@@ -38,9 +38,6 @@ class ArrivalTracker {
     }
     return find_arrival(size);
   }
-  // Call for each request with a stall_start_time. The reuse of `stream` proves that this request
-  // and all later ones were sent after the previous request on `stream` was read.
-  void limit_backlog_delay(int16_t stream, cql::ArrivalInterval& arrival);
   // The core has not run from `start_time` until now.
   void record_pause(MonotonicTime start_time);
 
@@ -75,10 +72,6 @@ class ArrivalTracker {
   MonotonicTime stall_start_time_;
   MonotonicTime stall_expiry_time_ = MonotonicTime::min();
   Backlog backlog_;  // The one with the longest delay, until it expires.
-  std::optional<int16_t> probe_stream_;
-  MonotonicTime probe_read_time_;
-  MonotonicTime min_send_time_;
-  bool has_duplicate_streams_ = false;
   bool is_reader_waiting_ = false;
   Timer timer_{[this] { take_sample(); }};
 };

@@ -80,8 +80,6 @@ Task<> CqlConnection::read_frames(const PendingLogin& pending_login) {
     auto request = std::make_unique<QueuedRequest>();
     request->header = header;
     request->socket_arrival = arrival;
-    if (arrival.stall_start_time != cql::ArrivalInterval().stall_start_time) [[unlikely]]
-      arrivals_.limit_backlog_delay(header.stream, request->socket_arrival);
     if (!is_ready) [[unlikely]] {
       Result<Semaphore::Permit> permit = co_await services_.frame_receiver.wait_for_handshake_body(
           socket_, header.body_size, handshake_deadline);
