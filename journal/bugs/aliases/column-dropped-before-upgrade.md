@@ -21,5 +21,12 @@ and another table's namesake is older than that. It checks all tables that remai
 
 **Its cost.** The same entries result from dropping one column and then adding another in the right order. That alias also needs a reload. `test_column_added_again_before_the_upgrade_has_no_old_values` is the test.
 
+**Two needless refusals.** A model that tested this fix found them. In the first, the other table joined the alias after the upgrade, verified to be empty, and the switch was refused after its load.
+The alias's last change is no evidence, because a repeated statement or a third table moves it too. So from level 6, the alias's entry in the index lists the added tables, and they are exempt.
+It uses the entry's map of added columns, which an alias leaves empty, so the format is unchanged. The tests are `test_alias_switches_to_a_table_added_after_the_upgrade` and `test_repeated_alias_statement_*`.
+
+In the second, the drop follows the upgrade. It remains, because a gap has no epoch, and storing one changes the format of the metadata. The error had claimed an order of events, and now says only what is known.
+The expected failure is `test_alias_switches_after_a_later_drop_of_another_column`.
+
 **Still open.** A late write copies newer cells from the other table by name, including the dropped ones. Only proposers may use the index, because it can differ between nodes. Omitting the suspected columns would
 misorder late writes in a correct alias, and refusing such writes needs a mark in the log. The expected failure is `test_late_write_copies_no_value_that_was_dropped_before_the_upgrade`.

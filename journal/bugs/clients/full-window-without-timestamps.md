@@ -13,6 +13,18 @@ Without a pause, only a write with a TTL is.
 **Rejected by reasoning.** Counting from the start of the stall, as with client timestamps: it lasts while any request waits for 500 ms, so a bulk load would be refused for no long wait at all.
 Refusing every write under back-pressure: a deep pipeline would fail, although its writes are concurrent with those that they override.
 
-**Cost.** A new write in those 2 s is refused too, because it looks the same.
+**Cost.** A new write in those 2 s is refused too, because it looks the same. A model that tested this fix measured it with closed loops on an overloaded machine:
+with a TTL and no fault, 64 connections with 128 writes of 8 KB in flight each had 5,068 of 49,784 refused. So deep pipelines with a TTL are not spared. `WriteArrivalTest.KnownIssueNewWrite*` is the expected failure.
+
+**Built and removed:** "Bound the delay of a write by the reuse of a stream id". If an id recurs, that request and all later ones count as sent after the node read the previous one, unless both were in the backlog.
+One run each, on three processes of a development build:
+
+| Case | Without it | With it |
+|---|---|---|
+| The coordinator pauses for 2.5 s, 4 connections with 256 writes in flight | 38,101 refused | 144 refused |
+| The original case, with distinct ids | No row returns | No row returns |
+| The same with a TTL, but the client reuses its 500 ids after 1 s without a response | No row returns | 499 expired rows return |
+
+The node cannot tell whether an id was freed by its response or by the client's timeout, and a stall is when clients time out. So the refusal stays.
 
 **Tests.** `WriteArrivalTest.ExpiringWriteWithoutATimestamp*` and `WriteWithoutATimestampBehindTheFullWindowOfAPausedNodeIsRefused`.

@@ -111,9 +111,10 @@ Result<> check_outdated_columns(const MetadataState& state, const AlterAlias& ch
         state.creations.find_possibly_outdated_column(alias, name, epoch_limit);
     if (column == nullptr) continue;
     return make_error(ErrorCode::invalid_argument,
-                      "alias {0}.{1} cannot switch: before the upgrade to 0.5.0, table {2} lost a "
-                      "column and then got the column {3}, so table {4} may have dropped values in "
-                      "it; remove {4} from the alias, TRUNCATE it, add it, and load it again",
+                      "alias {0}.{1} cannot switch: table {2} got the column {3} before the "
+                      "upgrade to 0.5.0, and has lost an older column of unknown name at some "
+                      "time, so table {4} may have dropped values in {3}; remove {4} from the "
+                      "alias, TRUNCATE it, add it, and load it again",
                       alias.keyspace, alias.name, alias.target_tables[0], column->name, name);
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/features.h"
 #include "runtime/unix_time.h"
 
 namespace widecore::cluster {
@@ -41,6 +42,22 @@ bool replaces_contents(const SchemaChange& change) {
          std::holds_alternative<AlterAlias>(change);
 }
 
+// An alias has no columns of its own. Its TableEntry::added_columns lists those of its tables that
+// were added with Feature::outdated_alias_columns, and so were verified to be empty.
+void record_added_tables(const Schema& old_schema, const AlterAlias& change, MetadataEpoch epoch,
+                         NameMap<Creation>& added_tables) {
+  if (!is_feature_enabled(old_schema, Feature::outdated_alias_columns)) return;
+  std::erase_if(added_tables, [&](const auto& entry) {
+    return std::ranges::count(change.tables, entry.first, &QualifiedName::name) == 0;
+  });
+  const auto alias = old_schema.find_table_or_alias(change.target.keyspace, change.target.name);
+  if (alias == nullptr) return;
+  for (const QualifiedName& table : change.tables) {
+    if (std::ranges::count(alias->target_tables, table.name) == 0)
+      added_tables[table.name] = {epoch};
+  }
+}
+
 }  // namespace
 
 int64_t get_arrival_microseconds(const StatementOrigin& origin) {
@@ -67,7 +84,10 @@ void CreationIndex::record_change(const Schema& old_schema, const SchemaChange& 
              std::holds_alternative<DropAlias>(change)) {
     keyspace.tables.erase(target->name);
   } else if (replaces_contents(change)) {
-    Creation& contents = keyspace.tables[target->name].contents;
+    TableEntry& entry = keyspace.tables[target->name];
+    if (const auto* alias_change = std::get_if<AlterAlias>(&change))
+      record_added_tables(old_schema, *alias_change, creation.epoch, entry.added_columns);
+    Creation& contents = entry.contents;
     // Release 0.3.0 has recorded the previous truncation only here.
     if (contents.client_timestamp)
       add_timestamp(creation.earlier_timestamps, *contents.client_timestamp);
@@ -192,6 +212,11 @@ const ColumnSchema* CreationIndex::find_possibly_outdated_column(const TableSche
   const TableEntry* read_entry = find_table({alias.keyspace, alias.target_tables[0]});
   if (read_entry == nullptr) return nullptr;
   const TableEntry* alias_entry = find_table({alias.keyspace, alias.name});
+  // See record_added_tables(). The switch to an added read table has checked all other tables.
+  if (alias_entry != nullptr && (alias_entry->added_columns.contains(other_table) ||
+                                 alias_entry->added_columns.contains(alias.target_tables[0]))) {
+    return nullptr;
+  }
   const TableEntry* other_entry = find_table({alias.keyspace, other_table});
   for (const auto& [name, addition] : read_entry->added_columns) {
     const ColumnSchema* column = alias.find_column(name);

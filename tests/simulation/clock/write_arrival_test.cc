@@ -210,6 +210,17 @@ TEST_F(WriteArrivalTest, WriteWithoutATimestampBehindTheFullWindowOfAPausedNodeI
   }
 }
 
+// A known issue: the node cannot distinguish it from a write that waited in the client's kernel.
+TEST_F(WriteArrivalTest, KnownIssueNewWriteWithoutATimestampIsRefusedAfterAStall) {
+  block_connection(WaitLocation::client);
+  send_query("SELECT v FROM ks.t WHERE k = 'absent'", std::nullopt);
+  simulation.run_for(20s);
+  ASSERT_OK(receive_write_result());
+  send_insert("a", 100, std::nullopt);
+  const bool is_applied = receive_write_result().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied), "is_applied");
+}
+
 TEST_F(WriteArrivalTest, ExpiringWriteThatAFullWindowDelayedWithinItsTimeoutIsApplied) {
   send_insert("before", 0, 0s);
   ASSERT_OK(receive_write_result());
