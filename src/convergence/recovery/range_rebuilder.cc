@@ -161,6 +161,10 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
     core_tasks.push_back(run_core_jobs(core, jobs, streams));
   }
   const Result<> outcome = co_await when_all_succeed(std::move(core_tasks));
+  // The save precedes the removal, so that a crash repeats no rebuild that was reported as
+  // complete. A node that cannot save serves the rebuilt spans too, and the Witness retries the
+  // save.
+  const Result<> saved = co_await context_.save_state();
   context_.remove_rebuilt_losses();
   if (context_.state.losses.empty()) {
     log_info("recovery is complete");
@@ -169,7 +173,7 @@ Task<Result<size_t>> RangeRebuilder::run_round(bool accepts_data_loss) {
     context_.is_total_loss_pending = false;
   }
   co_await context_.publish_restrictions();
-  CO_RETURN_IF_ERROR(co_await context_.save_state());
+  CO_RETURN_IF_ERROR(saved);
   CO_RETURN_IF_ERROR(outcome);
   co_return std::ranges::count_if(jobs, &Job::may_miss_writes);
 }
@@ -587,13 +591,17 @@ Task<Result<>> RangeRebuilder::run_job(const Job& job, StreamPlanner& streams) {
   if (needs_discard(loss)) co_return Result<>();
   // The span may have been given up and gained again, which needs a copy that starts later.
   if (context_.state.gain_count != round_gain_count_) co_return Result<>();
+  const MonotonicTime now = get_monotonic_time();
+  const bool is_publication_due =
+      context_.state.losses.size() < kMinBatchedLossCount || now >= next_publication_time_;
+  if (is_publication_due) context_.remove_rebuilt_losses();
   context_.mark_loss_rebuilt(loss);
   recorded_jobs_.erase(job.get_key());
   rebuilt_spans_.increment();
-  if (const MonotonicTime now = get_monotonic_time();
-      context_.state.losses.size() < kMinBatchedLossCount || now >= next_publication_time_) {
+  if (is_publication_due) {
     next_publication_time_ = now + kPublicationPeriod;
-    context_.remove_rebuilt_losses();
+    // run_round() removes the last loss, after it has saved the state.
+    if (context_.state.losses.size() > 1) context_.remove_rebuilt_losses();
     co_await context_.publish_restrictions();
   }
   co_return Result<>();

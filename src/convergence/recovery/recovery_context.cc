@@ -40,6 +40,26 @@ void update_unchecked_sequences(RecoveryState& state, const LogPositions& positi
   }
 }
 
+// `losses` must be ordered by Loss::get_sort_key().
+void erase_losses(std::vector<Loss>& losses, std::vector<Loss> rebuilt_losses) {
+  if (rebuilt_losses.empty()) return;
+  std::ranges::sort(rebuilt_losses, {}, &Loss::get_sort_key);
+  auto rebuilt = rebuilt_losses.begin();
+  std::erase_if(losses, [&](const Loss& loss) {
+    while (rebuilt != rebuilt_losses.end() && rebuilt->get_sort_key() < loss.get_sort_key())
+      ++rebuilt;
+    return rebuilt != rebuilt_losses.end() && *rebuilt == loss;
+  });
+}
+
+ByteBuffer seal_without_losses(const RecoveryState& state,
+                               const std::vector<Loss>& rebuilt_losses) {
+  if (rebuilt_losses.empty()) return seal_recovery_state(state);
+  RecoveryState reduced_state = state;
+  erase_losses(reduced_state.losses, rebuilt_losses);
+  return seal_recovery_state(reduced_state);
+}
+
 }  // namespace
 
 RecoveryContext::RecoveryContext(rpc::RpcService& rpc_service,
@@ -103,7 +123,8 @@ Task<Result<>> RecoveryContext::save_state() {
   const Semaphore::Permit permit = co_await save_mutex_.acquire();
   const uint64_t gain_count = state.gain_count;
   const uint64_t loss_count = added_loss_count_;
-  if (ByteBuffer contents = seal_recovery_state(state); contents.view() != saved_contents_.view()) {
+  if (ByteBuffer contents = seal_without_losses(state, rebuilt_losses_);
+      contents.view() != saved_contents_.view()) {
     saved_contents_.clear();
     const Result<> saved = co_await replace_reserved_file(state_path_, contents);
     has_save_error_ = !saved;
@@ -160,15 +181,7 @@ Task<Result<>> RecoveryContext::request_repairs(std::set<NodeId> peers,
 }
 
 void RecoveryContext::remove_rebuilt_losses() {
-  if (rebuilt_losses_.empty()) return;
-  std::ranges::sort(rebuilt_losses_, {}, &Loss::get_sort_key);
-  auto rebuilt = rebuilt_losses_.begin();
-  std::erase_if(state.losses, [&](const Loss& loss) {
-    while (rebuilt != rebuilt_losses_.end() && rebuilt->get_sort_key() < loss.get_sort_key())
-      ++rebuilt;
-    return rebuilt != rebuilt_losses_.end() && *rebuilt == loss;
-  });
-  rebuilt_losses_.clear();
+  erase_losses(state.losses, std::exchange(rebuilt_losses_, {}));
 }
 
 void RecoveryContext::add_loss(const Loss& loss) {

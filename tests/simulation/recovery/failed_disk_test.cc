@@ -68,6 +68,27 @@ class FailedDiskTest : public RepairFixture {
     ASSERT_FALSE(is_recovering(index)) << "node " << index;
   }
 
+  // Wipes the disk of node `index`, and returns as soon as its rebuild has reduced the number of
+  // lost spans to `max_lost_span_count`.
+  void rebuild_node_until(size_t index, size_t max_lost_span_count) {
+    machines_[index]->cut_power();
+    machines_[index]->get_disk().wipe_contents();
+    start_node(index);
+    ASSERT_TRUE(simulation_.run_until(
+        [&] {
+          return nodes_[index] != nullptr &&
+                 nodes_[index]->get_state() == server::NodeState::serving;
+        },
+        1min));
+    const auto count_lost_spans = [&] {
+      return first_cores_[index]->recovery->get_status().lost_span_count;
+    };
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return count_lost_spans() > max_lost_span_count; }, 30s));
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return count_lost_spans() <= max_lost_span_count; }, 30s));
+  }
+
   void check_healthy_nodes_restart(std::optional<ErrorCode> truncation_error = std::nullopt) {
     for (const size_t index : {1, 2, 1, 2}) {
       ASSERT_OK(write_key(index, "late"));
@@ -234,6 +255,25 @@ TEST_F(FailedDiskTest, FullNodeIsASourceOfARebuild) {
   restart_node(1);
   wait_for_recovery(1);
   EXPECT_EQ(read_from_store(1, "only copy"), row_);
+}
+
+// A repeated rebuild would need both other replicas, of which one may lose its disk next.
+TEST_F(FailedDiskTest, ReportedEndOfARebuildSurvivesAPowerLoss) {
+  ASSERT_NO_FATAL_FAILURE(rebuild_node_until(/*index=*/1, /*max_lost_span_count=*/0));
+  for (const size_t index : {1, 2}) machines_[index]->cut_power();
+  start_node(1);
+  simulation_.run_for(10s);
+  EXPECT_EQ(first_cores_[1]->recovery->get_status().lost_span_count, 0);
+  EXPECT_EQ(read_from_store(1, "early"), row_);
+}
+
+TEST_F(FailedDiskTest, RebuildEndsIfTheStateCannotBeSaved) {
+  ASSERT_NO_FATAL_FAILURE(rebuild_node_until(/*index=*/1, /*max_lost_span_count=*/1));
+  // A directory in place of the temporary file fails every later save.
+  machines_[1]->get_disk().write_file("/data/recovery_state.tmp/file", "");
+  wait_for_recovery(1);
+  EXPECT_TRUE(first_cores_[1]->recovery->get_context().has_save_error());
+  EXPECT_EQ(read_from_store(1, "early"), row_);
 }
 
 TEST_F(FailedDiskTest, WitnessThatCannotSaveStillReplaysAfterItsOwnRestart) {
