@@ -17,7 +17,7 @@ root=$directory/root
 debootstrap --variant=minbase --include=systemd-sysv,udev,linux-image-cloud-amd64 bookworm "$root" \
   >/dev/null
 cp "$package" "$root/widecore.deb"
-chroot "$root" apt-get -qq install -y --no-install-recommends /widecore.deb >/dev/null
+env -u TMPDIR chroot "$root" apt-get -qq install -y --no-install-recommends /widecore.deb >/dev/null
 cp tests/install/guest.sh "$root/guest.sh"
 mkfs.ext4 -q -d "$root" "$directory/disk" 4G
 

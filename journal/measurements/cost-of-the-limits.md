@@ -25,3 +25,21 @@ Commit `7fac0317` has all later fixes too. It ran in the same way with 128 MiB p
 
 The new build had both the best and the worst run of the second and third case, so these runs neither show nor exclude a cost above 3%. The spread is unexplained; steal time was at most 0.02%.
 Both builds rejected about 100,000 requests just after the load, and up to 7,571 in a later case. No answer was wrong.
+
+## Against release 0.4.0
+
+Commit `85c540be` has a retrained profile, and all changes of 0.5.0 to the common request paths. It ran alternately with `31f31298` on the same kind of machine, with 4 nodes x 2 cores x 128 MiB and 400,000 users.
+Each lookup needed 0.23 to 0.26 disk reads, and steal time was 0.01%. No answer was wrong.
+
+| Case | Seconds | `31f31298` | `85c540be` | Change of the median |
+|---|---|---|---|---|
+| Closed loop just after the load, operations/s per core | 8 | 40,242, 36,419, 40,784 | 37,559, 45,027, 41,591 | +3.4% |
+| Closed loop | 25 | 43,286, 39,136, 41,143 | 39,997, 44,047, 40,502 | -1.6% |
+| Closed loop with `--stock-routing` | 25 | 39,279, 32,650, 37,876 | 36,118, 38,802, 32,981 | -4.6% |
+| 20,000/s per core, read p99 in ms | 15 | 1.05, 1.02, 0.93 | 1.03, 0.92, 1.18 | +1.7% |
+| The same, CPU time per operation in us | 15 | 33.9, 33.3, 32.6 | 33.8, 32.6, 34.5 | +1.5% |
+
+The runs of one build differ by up to 20%, so these figures show no difference, and cannot exclude one of 5%. Both builds rejected up to 0.6% of the requests in a closed loop, and none at the fixed rate.
+In two of its three runs, nodes of the new build logged that they were near their memory limit.
+
+An earlier comparison had `72a99f94`, before resident memory was watched. Its second case gave 44,153, 45,981 and 37,250 against 43,164, 40,617 and 39,820, and its third 37,368, 36,893 and 36,330 against 38,054, 41,162 and 33,903.

@@ -121,12 +121,16 @@ Task<Result<>> ClusterService::change_schema(SchemaChange change, SchemaPrecondi
   const SchemaPrecondition check = [revocable](const Schema& schema) {
     return revocable->check_schema(schema);
   };
-  const Result<> status =
-      co_await run_unless_controller_is_frozen([this, change = std::move(change), check, origin] {
-        return controller_->change_schema(change, check, origin);
+  const Result<Result<>> outcome = co_await run_unless_controller_is_frozen(
+      [this, change = std::move(change), check, origin]() -> Task<Result<Result<>>> {
+        co_return Result<Result<>>(std::in_place,
+                                   co_await controller_->change_schema(change, check, origin));
       });
   while (!revocable->try_revoke()) co_await sleep_for(CoreMonitor::kTickPeriod);
-  co_return status;
+  if (outcome) co_return *outcome;
+  if (outcome.error().code != ErrorCode::timeout) co_return std::unexpected(outcome.error());
+  // The protocol has no timeout error for a schema statement, so only the message identifies one.
+  co_return make_unknown_outcome_error(outcome.error().message);
 }
 
 Task<Result<>> ClusterService::change_topology(TopologyChange change) {

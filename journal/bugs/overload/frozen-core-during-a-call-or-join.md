@@ -17,3 +17,6 @@ Restarting an overtaken publication was rejected too, because cores that are alw
 **What remains.** Core 0 gets no later metadata if a new node reuses the host id of a removed one, because a ban is by host id. A schema statement hangs if core 0 stops within its precondition.
 
 **Tests.** `FrozenCoreMetadataTest.*`, `FrozenCoreTest.LargeWriteTimesOutIfTheCoreStopsDuringIt`, `test_healthy_core_follows_schema_changes_after_a_join`.
+
+**A regression of this fix.** Seed 29495 of a sweep showed that the error of an abandoned schema statement did not say that it may have been applied. The protocol has no timeout code for such a statement,
+so only that message identifies an unknown outcome. It now has it, and `FrozenCoreMetadataTest.SchemaChangeEndsIfTheFirstCoreStopsDuringIt` checks that.

@@ -17,10 +17,6 @@ constexpr Duration kPeerFetchTimeout = 1s;
 // Longer than a schema statement may wait at a node.
 constexpr Duration kBarrierRetention = 20s;
 
-std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
-  return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}", reason);
-}
-
 Result<> check_connection_order(const MetadataState& state, const DiscardTimeline& timeline,
                                 const SchemaChange& change, StatementOrigin origin) {
   const MetadataEpoch epoch =
@@ -100,6 +96,10 @@ Task<> fetch_from_peer(MetadataReplica& replica, rpc::Endpoint peer,
 }
 
 }  // namespace
+
+std::unexpected<Error> make_unknown_outcome_error(std::string_view reason) {
+  return make_error(ErrorCode::timeout, "the change may or may not have been applied: {}", reason);
+}
 
 template <typename Request>
 void LogClient::register_relay_handler() {

@@ -11,6 +11,8 @@
 
 namespace widecore::cluster {
 
+std::unexpected<Error> make_unknown_outcome_error(std::string_view reason);
+
 // Reads and appends to the metadata log through its leader, from core 0 of any member.
 class LogClient {
  public:

@@ -11,14 +11,17 @@ constexpr int64_t kMaxMeasurementErrorMicroseconds = kToleranceMicroseconds / 2;
 
 // Corrects `time` for a write that may have been sent at any time from `min_send_time` on. A client
 // timestamp need not come from an accurate clock, and even a synchronized client may backdate one.
-// So it never lowers `time.latest`.
+// So it never lowers `time.latest`. `backlog_delay` applies if the timestamp shows nothing.
 WriteTime apply_client_timestamp(WriteTime time, int64_t min_send_time, Timestamp timestamp,
-                                 const ClientClock& client) {
+                                 const ClientClock& client, Duration backlog_delay) {
   // A request may be sent a little before a pause, and arrive in it.
   const bool is_plausible =
       timestamp >= std::max(min_send_time - kToleranceMicroseconds, client.connect_time) &&
       timestamp <= time.latest + kToleranceMicroseconds;
-  if (!is_plausible || client.state == ClientClock::State::skewed) return time;
+  if (!is_plausible || client.state == ClientClock::State::skewed) {
+    time.client_delay = backlog_delay;
+    return time;
+  }
   if (client.state == ClientClock::State::unknown) {
     // An older timestamp is either that of a delayed write, or from a slow clock.
     const bool is_current = timestamp >= time.latest - kToleranceMicroseconds;
@@ -65,7 +68,8 @@ WriteTime WriteTimeEstimator::estimate_time(ArrivalInterval arrival,
     stall_start_time = std::min(stall_start_time, pauses_.get_pause_start_time());
   const int64_t min_send_time = std::min(time.earliest, convert_time(stall_start_time));
   if (time.latest - min_send_time > kMaxMeasurementErrorMicroseconds) [[unlikely]] {
-    time = apply_client_timestamp(time, min_send_time, *client_timestamp, client);
+    time = apply_client_timestamp(time, min_send_time, *client_timestamp, client,
+                                  is_after_pause ? arrival.backlog_delay : Duration());
     // Back-pressure delays the writes of every bulk load, which must wait within their timeout.
     time.is_probably_delayed &= is_after_pause;
     return time;

@@ -17,7 +17,7 @@ struct WriteTime {
   // The client timestamp shows a delay above the tolerance in a pause of this core, unless the
   // client has backdated it.
   bool is_probably_delayed = false;
-  // Without a client timestamp: how long back-pressure may have held the write before `earliest`.
+  // Without a usable client timestamp: how long the client may have held it before `earliest`.
   Duration client_delay{};
 };
 

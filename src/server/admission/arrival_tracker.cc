@@ -29,7 +29,8 @@ cql::ArrivalInterval ArrivalTracker::find_arrival(size_t size) {
     // A request that has waited is in a segment.
     const uint64_t end_offset = segments_.back().end_offset;
     if (end_offset >= offset + kMinWindowBytes && (!is_backlog_recent || delay > backlog_.delay)) {
-      backlog_ = {end_offset, delay, stall_expiry_time_};
+      // Later segments have the input that the client has held, which the backlog must not include.
+      backlog_ = {is_backlog_recent ? backlog_.end_offset : end_offset, delay, stall_expiry_time_};
     }
   }
   return arrival;

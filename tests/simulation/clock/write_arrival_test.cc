@@ -221,6 +221,21 @@ TEST_F(WriteArrivalTest, KnownIssueNewWriteWithoutATimestampIsRefusedAfterAStall
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied), "is_applied");
 }
 
+TEST_F(WriteArrivalTest, ExpiringWriteOfASlowClockBehindTheFullWindowOfAPausedNodeIsRefused) {
+  send_insert("before", 0, -30s);
+  ASSERT_OK(receive_write_result());
+  pause_coordinator();
+  for (int count = 0; count < 100; ++count) {
+    send_query("SELECT v FROM ks.t WHERE k = 'absent'" + std::string(10_KiB, ' '), 0s,
+               kOtherStream);
+  }
+  send_insert("a", 100, -30s);
+  simulation.run_for(20s);
+  resume_coordinator();
+  EXPECT_EQ(get_error_code(receive_write_result()), ErrorCode::overloaded);
+  EXPECT_THAT(select_values("a"), IsEmpty());
+}
+
 TEST_F(WriteArrivalTest, ExpiringWriteThatAFullWindowDelayedWithinItsTimeoutIsApplied) {
   send_insert("before", 0, 0s);
   ASSERT_OK(receive_write_result());

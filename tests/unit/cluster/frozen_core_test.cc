@@ -130,7 +130,8 @@ TEST_F(FrozenCoreMetadataTest, SchemaChangeEndsIfTheFirstCoreStopsDuringIt) {
   node->machine->pause_core(0);
   cluster.simulation.heal_network();
   ASSERT_TRUE(cluster.wait_until([&] { return status.has_value(); }, 4s));
-  EXPECT_EQ(get_error_code(*status), ErrorCode::timeout);
+  ASSERT_EQ(get_error_code(*status), ErrorCode::timeout);
+  EXPECT_TRUE(status->error().message.contains("may or may not have been applied"));
 
   resume_and_converge();
   cluster.simulation.run_for(20s);
