@@ -68,6 +68,10 @@ void ConcurrencyLimit::start(Duration target_latency, double results_per_second,
   schedule_period_end(now);
 }
 
+bool ConcurrencyLimit::keeps_missing_target() const {
+  return state_ && state_->late_update_count >= kMaxLateUpdateCount / 2;
+}
+
 // In an open loop, each rejection that is not reported yet adds a call.
 bool ConcurrencyLimit::Probe::has_constant_call_count(size_t final_count) const {
   const size_t change =

@@ -39,6 +39,7 @@ class ConcurrencyLimit {
   void start(Duration target_latency, double results_per_second, MonotonicTime now,
              MonotonicTime end_time = kNoDeadline);
   void stop() { state_.reset(); }
+  bool keeps_missing_target() const;
   bool is_active(MonotonicTime now) const { return state_ && now < state_->expiry_time; }
 
   // Returns nothing if a request may be sent, or else the time at which to report its rejection.

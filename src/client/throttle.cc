@@ -74,8 +74,9 @@ std::optional<MonotonicTime> PathThrottle::check_admission(RequestKind kind, Dur
                                                            MonotonicTime now) {
   timeout_ = timeout;
   const size_t previous_call_count = std::exchange(session_call_count_, session_call_count);
-  const bool is_burst_start =
-      session_call_count <= std::max<size_t>(1, previous_call_count / kBurstCallCountDivisor);
+  // A sparse open loop often has no other call either, but its limit holds the target.
+  const bool is_burst_start = session_call_count <= previous_call_count / kBurstCallCountDivisor ||
+                              (session_call_count <= 1 && limit_.keeps_missing_target());
   if (is_burst_start && limit_.is_active(now) &&
       now - start_time_ >=
           (timeout >= kMinLongTimeout ? kMaxSequentialLimitDuration : kMaxLimitDuration)) {

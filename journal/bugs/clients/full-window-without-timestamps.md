@@ -31,6 +31,7 @@ The node cannot tell whether an id was freed by its response or by the client's 
 
 - A longer delay moved the end of the backlog past the input that the client had held. The end now stays. With two pauses in a row, no write without a timestamp is late any more.
 - A timestamp from a slow clock shows nothing, but disabled the rule. After a pause, such a write with a TTL now counts like one without a timestamp.
+  That has the same cost: after a pause of 2.5 s, 30,000 to 94,000 new writes of such a closed loop were refused.
 
 With a slow clock and two pauses in a row, 313 of 500 writes are still late. So are writes in a continuous pipeline of 9 MB through eight pauses of the coordinator or of two replicas:
 by up to 5.3 s, with a timeout of 500 ms. Those causes were not traced. The node measures only how long input has waited on its own host, and a client's buffers can hold it for longer.

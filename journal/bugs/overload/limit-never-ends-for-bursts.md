@@ -14,8 +14,12 @@ A limit that has lasted for 2 s, or 10 s with a short timeout, also ends when ne
 The first version compared only the peaks. A unit test showed that it then ended the limit of a session with a constant number of calls that all time out.
 
 The second version ended every limit after 10 s. A further model showed that this is shorter than a queue of writes needs to drain: at twice a link's capacity, 11,483 and 14,239 writes succeeded in 100 s instead of
-about 19,200. It also showed that a caller with one `IN` query in each call has too few rejections for the peak rule, and waited for up to 8 s. With the present rule, 19,774 writes succeeded, and that caller recovered within 3 s.
+about 19,200. It also showed that a caller with one `IN` query in each call has too few rejections for the peak rule, and waited for up to 8 s.
 
-**Cost.** An open loop so sparse that its session often has no call loses its limit every 2 s, and must find the overload again. That was not measured at scale.
+The third version ended a limit after 2 s whenever the session had no other call. Then 19,774 writes succeeded, and that caller recovered within 3 s. But a further model ran twenty sessions of 20 lookups/s
+at twice the capacity: they got 19 to 83 results a second, instead of 187 before any of these changes, and under 10 without a limit. A session without another call now loses only a limit that keeps missing its target.
+Those sessions then got 162 to 194 results a second once they had settled, in three runs, and the sequential caller recovered in 3 to 6 s.
 
-**Test.** `SequentialBurstTest`. Its cases of 50 and 300 ms fail without the fix. `PathThrottleTest.LimitLastsUntilTheSessionHasNoOtherCall` fails with the second version.
+**Cost.** Those twenty sessions had about 2,000 timeouts in 70 s instead of 1,000. Nothing was measured at scale.
+
+**Test.** `SequentialBurstTest`. Its cases of 50 and 300 ms fail without the fix. `PathThrottleTest.LimitLastsUntilTheSessionHasNoOtherCall` fails with the second version, and `SparseSessionKeepsALimitThatHoldsItsTarget` with the third.

@@ -60,6 +60,24 @@ TEST(PathThrottleTest, LimitLastsUntilTheSessionHasNoOtherCall) {
   });
 }
 
+TEST(PathThrottleTest, SparseSessionKeepsALimitThatHoldsItsTarget) {
+  Simulation simulation(1);
+  simulation.run_task(simulation.add_machine({}), [] {
+    PathThrottle throttle;
+    MonotonicTime now = MonotonicTime() + 1h;
+    for (int count = 0; !throttle.is_active(now); now += 10ms) {
+      ASSERT_LT(++count, 1000);
+      ASSERT_FALSE(throttle.check_admission(RequestKind::write, 1s, 1, now));
+      throttle.record_request();
+      throttle.record_result(RequestKind::write, now - 2s, now);
+    }
+    for (const MonotonicTime end_time = now + 30s; now < end_time; now += 10ms) {
+      ASSERT_TRUE(throttle.check_admission(RequestKind::write, 1s, 1, now));
+      throttle.record_result(RequestKind::write, now - 375ms, now);
+    }
+  });
+}
+
 // Returns whether the throttle starts a limit while the calls grow to `max_call_count`. Each call
 // adds 100 ms to the latency.
 bool starts_limit(size_t max_call_count, Duration timeout) {
