@@ -436,6 +436,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Witnesses without the evidence verified a rolled-back disk](recovery/incomplete-witness-verifies-disk.md)
 - [The simulation gave a new member the disk of a removed one](recovery/injected-disk-of-removed-member.md)
 - [Two lost disks were rebuilt silently from a stale replica](recovery/lost-quorum-is-rebuilt-silently.md)
+- [An old disk from after `confirm-disks` waits for the operator, and rebooted peers serve no reads (open)](recovery/old-disk-after-confirm-disks-waits.md)
 - [The rebuild of an old disk discarded writes from after its return](recovery/old-disk-discards-later-writes.md)
 - [An old disk that returned during a topology change revived deleted rows](recovery/old-disk-regains-a-range.md)
 - [An old disk that started with a slow clock discarded later writes](recovery/old-disk-with-slow-clock-discards-later-writes.md)
