@@ -1,0 +1,12 @@
+# Read repair copied rows of an incomplete version (open)
+
+**Found by** seed 39350 of the simulation. It was not reproduced with separate processes.
+
+**Symptom.** A replica's store had two of the four rows of a batch on one partition. The partition copy that ran at that time was not the cause: the rows had arrived 40 ms earlier.
+
+**Cause.** Of three replicas, one had missed the batch, and another had not yet applied a deletion of the partition, so its result ended at the byte limit.
+The resolver then [writes the merge of the complete versions](read-repair-of-shrunk-partition.md). Since it had read every replica, it sent only the union of their differences from that merge.
+A difference consists of whole rows. That of the incomplete version had each row from which the deletion removed a cell, with the newer cells of that row, but no row beyond the limit.
+Release 0.4.0 has the same code.
+
+**Proposed fix.** Send the union of the differences only if every version is complete.
