@@ -478,7 +478,7 @@ Each entry describes a bug as it was understood at the time. The [known issues](
 - [Repairs found differences between identical replicas](repair/false-header-difference.md)
 - [A late repair stored rows on a former replica](repair/late-repair-on-former-replica.md)
 - [A pull read around a corrupt block, and deleted rows returned](repair/pull-reads-around-corruption.md)
-- [Read repair copied rows of an incomplete version (open)](repair/read-repair-of-incomplete-version.md)
+- [Read repair copied rows of an incomplete version](repair/read-repair-of-incomplete-version.md)
 - [Read repair split the batch that had shrunk a partition](repair/read-repair-of-shrunk-partition.md)
 - [`repair` failed for ranges that were being copied](repair/repair-fails-during-copy.md)
 - [A stalled topology change stopped all repairs](repair/repair-refused-during-transition.md)

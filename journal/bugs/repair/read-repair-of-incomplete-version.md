@@ -1,4 +1,4 @@
-# Read repair copied rows of an incomplete version (open)
+# Read repair copied rows of an incomplete version
 
 **Found by** seed 39350 of the simulation. It was not reproduced with separate processes.
 
@@ -9,4 +9,8 @@ The resolver then [writes the merge of the complete versions](read-repair-of-shr
 A difference consists of whole rows. That of the incomplete version had each row from which the deletion removed a cell, with the newer cells of that row, but no row beyond the limit.
 Release 0.4.0 has the same code.
 
-**Proposed fix.** Send the union of the differences only if every version is complete.
+**Fix.** The resolver sends the union of the differences only if every version is complete. Otherwise it sends the merge of the complete versions, as it does if a replica was not read.
+
+**Cost.** Such a repair can include rows that all replicas have.
+
+**Test.** `ReadTest.RepairCopiesNoRowOfAnIncompleteVersion`.

@@ -481,9 +481,11 @@ Task<Result<>> MismatchResolver::repair_replicas(const Requirement& requirement)
                                     .is_live = repairer_.cluster_.is_node_up(node)});
   }
   // Every replica gets the repair, and one that was not read may lack more than the others.
+  // The difference of an incomplete version has cells of that version, without their whole writes.
   ByteBuffer difference;
   if (repair_plan.replicas.size() == results.size() &&
-      std::ranges::all_of(results, &std::optional<ReadResult>::has_value)) {
+      std::ranges::all_of(
+          results, [](const auto& result) { return result && is_whole_version(&*result); })) {
     merge_partitions(missing_parts, difference);
     required = difference;
   }

@@ -154,6 +154,26 @@ TEST_F(ShrunkPartitionTest, OneResultHasAllRows) {
   EXPECT_THAT(list_row_values(command.slice, result), ElementsAre("first", "last"));
 }
 
+// Only node 1 has the batch, and its result ends before the last row. Node 0 has the deletion of
+// the older cell in the first row, so that row differs from the merge.
+TEST_F(ReadTest, RepairCopiesNoRowOfAnIncompleteVersion) {
+  cluster.write_to_store(0, kKey, build_partition([](EntryWriter&) {}, {2, kNow}));
+  cluster.write_to_store(1, kKey, make_row_write(1, 1, 1, "deleted", 1));
+  for (uint32_t row = 0; row < 40; ++row) {
+    cluster.write_to_store(1, kKey, make_row_write(2, row, 1, std::string(10_KiB, 'x')));
+  }
+  cluster.write_to_store(
+      1, kKey, merge_changes({make_row_write(1, 1, 3, "first"), make_row_write(3, 1, 3, "last")}));
+  const ReadCommand command{.key = make_partition_key(kKey), .slice = {.row_limit = 1}};
+  ASSERT_OK(cluster.read_page(0, command, all, false));
+  for (int step = 0; step < 2000; ++step) {
+    ASSERT_THAT(cluster.read_from_store(2, kKey),
+                testing::AnyOf(testing::IsEmpty(), ElementsAre("first", "last")));
+    cluster.simulation.run_for(10us);
+  }
+  EXPECT_THAT(cluster.read_from_store(2, kKey), ElementsAre("first", "last"));
+}
+
 TEST_F(ReadTest, RowDeletedOnOneReplicaDoesNotSplitTheResult) {
   cluster.get_machine(2).kill_process();
   int key_index = 0;
