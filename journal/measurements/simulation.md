@@ -355,3 +355,10 @@ and spikes of up to 50 ms on a fifth of all segments, which continue after the f
 | Spikes off | 30 of 30 | 0.04 ms |
 
 So the verdict was chance. The check still runs as before. If it fails where two spikes can reach the timeout, one more attempt runs without spikes, and must pass.
+
+**Earlier sweeps of 0.5.0.**
+
+| Seeds | Commit | Result |
+|---|---|---|
+| 1,001 to 15,120 | `05c591b6` to `4382281c`. The last ran 2,600 of them | No lost write. Seed 12745 gave a wrong answer, and two failed through mistakes of the simulation. All three causes are fixed |
+| 4,900 with a few related fault kinds | The same | All pass |
