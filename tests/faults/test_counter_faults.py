@@ -160,7 +160,7 @@ def test_undone_truncation_hides_no_increment_during_the_upgrade(tmp_path: Path)
         ):
             session.execute(text)
         for node in cluster.nodes:
-            [name] = node.run_admin_command("list-snapshots")
+            [name] = node.wait_for_snapshots(1)
             node.run_admin_command("restore", "--name", name)
         assert select_rows(session, "SELECT total FROM ks.t") == [(105,)]
 
